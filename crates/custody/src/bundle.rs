@@ -8,9 +8,9 @@ use floodline_context::trailing::Trailing;
 use floodline_context::version::Span;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{Role, SecretKey, Signature};
-use floodline_log::{Checkpoints, Entry};
+use floodline_log::{Checkpoints, Entry, Write};
 use floodline_membership::Membership;
-use floodline_record::{Body, DeviceId, Digest, MAX_WRITE_BYTES, UpdateId, deflate, inflate};
+use floodline_record::{Body, DeviceId, Digest, MAX_WRITE_BYTES, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
 use crate::holdings::{BodyRange, Lane};
@@ -73,12 +73,27 @@ impl Bundle {
 
     /// The same for one segment's entries.
     pub fn wrap_entries(entries: &[Entry]) -> Vec<Self> {
+        Self::wrap_entries_apart(entries, |_| false)
+    }
+
+    /// A body that `travels_alone` keeps its own signature, so that its proof has no other update in it.
+    pub fn wrap_entries_apart(entries: &[Entry], travels_alone: impl Fn(&Update) -> bool) -> Vec<Self> {
         let (first, last) = (entries[0].position, entries[entries.len() - 1].position);
         let with_body = entries.iter().filter_map(|Entry { write, position, .. }| {
             Some((position.n, Lane::of(&write.update), write.update.id, write.body.as_ref()?))
         });
         let span = Span { stream: first.stream, first: first.n, last: last.n };
-        Self::wrap_with(span, &Vec::from_iter(with_body), &Checkpoints::of(entries.iter().map(|entry| &entry.write)))
+        let writes = || entries.iter().map(|entry| &entry.write);
+        let usual = Checkpoints::of(writes());
+        let checkpoints =
+            writes().filter(|write| write.body.is_some()).filter_map(|Write { update, proof, .. }| {
+                if travels_alone(update) {
+                    Some((update.id, proof.signature.without_names()))
+                } else {
+                    usual.after(update.id)
+                }
+            });
+        Self::wrap_with(span, &Vec::from_iter(with_body), &checkpoints.collect())
     }
 
     pub fn new(body_range: BodyRange, bodies: &[(UpdateId, &Body)]) -> Self {

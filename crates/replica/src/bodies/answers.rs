@@ -42,6 +42,7 @@ fn asks_for(asks: &Asks, asker: DeviceId, load: Load) -> bool {
         Load::Body(id) => asks.bodies.contains(&id),
         Load::Report(inquirer, number) => inquirer == asker && asks.inquiries.contains_key(&number),
         Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Bundle(_) | Load::Pushed(_) => false,
+        Load::Addendum(_) => false,
     }
 }
 
@@ -108,7 +109,10 @@ impl Replica {
         for (&asker, asks) in askers.filter(|&(&asker, _)| is_worth_answering(&self.gossip, &self.membership, asker)) {
             let (asks, unhurried) =
                 (self.gossip.asks_through(asker, asks, peer.device, peer.district), self.gossip.unhurried_asks(asker));
-            let bodies = asks.bodies.iter().filter_map(|&id| {
+            let has_it = |id| {
+                asker != peer.device && unhurried.contains(id) && self.peer_copies.has(peer.device, Load::Body(*id))
+            };
+            let bodies = asks.bodies.iter().filter(|&id| !has_it(id)).filter_map(|&id| {
                 let held = || self.body_store.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
                 let bytes = self.answers.bytes_to_send(Load::Body(id)).or_else(held)?;
                 let urgency = match self.pushes.serves_askers(&self.gossip, &self.membership, id, peer.device) {
@@ -334,6 +338,9 @@ impl Replica {
     /// Drops the answers that nobody is waiting for. Bodies may be read again, so only a vehicle drops
     /// them, unless room is `low` or they were only passing through.
     pub(crate) fn drop_answers(&mut self, low: bool) {
+        let budget = self.budget();
+        self.addenda.tidy(&mut self.cx, budget, low);
+        self.peer_copies.forget_old(self.cx.now);
         let expired = BTreeSet::from_iter(self.pushes.expire(&mut self.cx, low));
         let granted = self.answers.granted_lately(&self.cx, &self.fetch_requests, !self.fits(Use::SecondCopy, 0));
         let is_awaited = |load: &Load| {

@@ -1,6 +1,6 @@
 //! Keeping each record whole at three shelters, when its bodies have come to rest at different ones.
 //!
-//! Edits' bodies spread only within their district, and only where passes and disks have room to spare. So the shelters that
+//! Edits' bodies come unasked, in bundles or addenda, but only where passes and disks have room to spare. So the shelters that
 //! hold a record's *first* body, which is its create's if that is still current, ask for the others. That body is lasting,
 //! so there are at least three of them. A shelter keeps that duty until the record is whole.
 
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::DistrictId;
-use floodline_record::{RecordId, Update, UpdateId};
+use floodline_record::{Digest, RecordId, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
@@ -21,10 +21,10 @@ use crate::waits::Elapsed;
 const PREFIX: &[u8] = b"completing ";
 const TURNS: &[u8] = b"turns of completion";
 const SURVEY: &[u8] = b"survey for completion";
-/// Bodies from one district arrive unasked, though a heavy bundle first rests for up to three days.
-const SPREADS_WITHIN: Millis = Millis::hours(5 * 24);
-/// In a fleet of one district no ask crosses a border, so one that overtakes a resting bundle costs little.
-const SPREADS_IN_ONE_DISTRICT_WITHIN: Millis = Millis::hours(48);
+/// Most bodies arrive unasked this soon after their summaries. An ask that overtakes one takes only the room that is left.
+const ASK_AFTER: Millis = Millis::hours(48);
+/// A first body is looked for during this long after a record's last edit. One that comes later still is noted when it does.
+const FIRST_COMES_WITHIN: Millis = Millis::hours(5 * 24);
 /// Each review reads the records that have changed, so a busy record is read only this often.
 const REVIEW_EVERY: Millis = Millis::hours(1);
 /// The most records that are asked for at once. It bounds the notice that every carrier on the way must take.
@@ -36,8 +36,21 @@ const SURVEY_BYTES: usize = 2 << 20;
 
 enum State {
     Changed,
-    /// From that time on, this shelter asks for the rest if it holds that first body.
-    Due(Millis, UpdateId),
+    Due(Due),
+}
+
+/// This shelter asks for the rest of a record `from` that time on, if it holds the `first` body.
+#[derive(Clone, Copy)]
+struct Due {
+    first: UpdateId,
+    from: Millis,
+    /// When it stops looking for that body.
+    until: Millis,
+}
+
+/// The one of a record's current `bodies` whose shelters are to have the record whole.
+pub(crate) fn first_body(record: RecordId, bodies: &BTreeMap<UpdateId, Digest>) -> Option<UpdateId> {
+    if bodies.contains_key(&record) { Some(record) } else { bodies.keys().next().copied() }
 }
 
 /// One walk through the whole index. It finds the records that were never noted, such as those from before the division.
@@ -132,19 +145,18 @@ impl Completion {
         self.records.retain(|&record, state| {
             let turn = self.turns.get(&record).copied();
             let due = match *state {
-                State::Due(from, first) if turn.is_none() => Some((from, first)),
+                State::Due(due) if turn.is_none() => Some(due),
                 _ => assess(&*cx.disk, held, record),
             };
-            let is_pending = due.is_some_and(|(from, first)| {
-                *state = State::Due(from, first);
+            let is_pending = due.is_some_and(|due @ Due { first, from, until }| {
+                *state = State::Due(due);
                 if let Some(since) = turn.filter(|&since| cx.elapsed() - since < TURN_LASTS) {
                     turns.insert(record, since);
                     return true;
                 }
                 let has_first = cx.now >= from && held.body_store.has_body(&*cx.disk, first);
                 queue.extend(has_first.then_some(record));
-                // A first body that comes later still is noted when it does.
-                has_first || from == Millis(0) || cx.now < from
+                has_first || cx.now < until
             });
             if !is_pending {
                 cx.disk.delete(Table::State, &key(record));
@@ -172,19 +184,16 @@ impl Completion {
     }
 }
 
-/// When to ask for the rest of a record, and its first body. Nothing if this shelter will never have to.
-fn assess(disk: &dyn Disk, held: Sources, record: RecordId) -> Option<(Millis, UpdateId)> {
+/// Nothing if this shelter will never have to ask for the rest of a record.
+fn assess(disk: &dyn Disk, held: Sources, record: RecordId) -> Option<Due> {
     let Sources { log, body_store, answers, home, origin } = held;
     let bodies = log.index().get(disk, record)?.bodies();
-    let first = if bodies.contains_key(&record) { record } else { *bodies.keys().next()? };
+    let first = first_body(record, &bodies)?;
     if bodies.keys().all(|&id| id == first || answers.has_body(id) || body_store.has_body(disk, id)) {
         return None;
     }
-    if bodies.keys().map(|&id| origin(id)).collect::<BTreeSet<_>>().len() > 1 {
-        return Some((Millis(0), first));
-    }
     let last_edit: Millis = disk.load(Table::State, &key(record))?;
-    let wait = if home.is_some() { SPREADS_WITHIN } else { SPREADS_IN_ONE_DISTRICT_WITHIN };
+    let due = Due { first, from: last_edit + ASK_AFTER, until: last_edit + FIRST_COMES_WITHIN };
     // A first body from this district may be on its way here, behind its summary.
-    (body_store.has_body(disk, first) || origin(first) == home).then_some((last_edit + wait, first))
+    (body_store.has_body(disk, first) || origin(first) == home).then_some(due)
 }

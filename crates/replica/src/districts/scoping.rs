@@ -140,6 +140,11 @@ impl Scoping {
         self.routes.audience(districts.own(), other)
     }
 
+    /// The district in which a body was placed. Nothing in a fleet of one district.
+    pub fn origin_of(&self, membership: &Membership, body: UpdateId) -> Option<DistrictId> {
+        self.origins.of(membership, body).filter(|_| membership.is_divided())
+    }
+
     /// Decides where each of this device's asks goes. The bodies of a district that is short of shelters may be anywhere.
     pub fn address_asks(
         &mut self,

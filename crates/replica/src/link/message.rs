@@ -8,7 +8,9 @@ use std::sync::Arc;
 use floodline_api::{EntryId, HeldBack, Links, List, Marks, Scope, Search};
 use floodline_context::time::ClockReading;
 use floodline_fleet::{Certificate, Signature};
-use floodline_record::{Body, DeviceId, Digest, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
+use floodline_record::{
+    Body, DeviceId, Digest, Record, RecordId, Timestamp, Update, UpdateId, deflate, deflate_quickly, inflate,
+};
 use serde::{Deserialize, Serialize};
 
 use super::tunnel::Tunnel;
@@ -67,6 +69,8 @@ pub(crate) enum Message {
 
 /// A shorter message gains too little from packing. A longer one has more than a write in it.
 const PACKABLE_BYTES: RangeInclusive<usize> = 4 << 10..=128 << 10;
+/// A list names the same few streams or writers again and again, and so gains sooner.
+const SHORTEST_PACKED_LIST: usize = 160;
 
 impl Message {
     /// As it is, unless that would be longer.
@@ -74,6 +78,22 @@ impl Message {
         let plain = encode(&self);
         let packed = PACKABLE_BYTES.contains(&plain.len()).then(|| deflate(&plain));
         packed.filter(|packed| packed.len() < plain.len()).map_or(self, Self::Packed)
+    }
+
+    /// The bytes to send outside a camp, where lists of ids are worth compressing however short they are.
+    pub fn for_a_contact(&self) -> Vec<u8> {
+        use SyncMessage::{Follow, Have, Join, Offer, Push, Recall, Unsettled, Want};
+        let plain = encode(self);
+        let is_a_list = match self {
+            Self::Exchange(message) => matches!(
+                message,
+                Join { .. } | Recall(_) | Follow(_) | Have(_) | Offer { .. } | Want(_) | Push(_) | Unsettled(..)
+            ),
+            other => matches!(other, Self::Notice(_) | Self::Notices(_) | Self::MembershipVersions(_)),
+        };
+        let is_packable = is_a_list && (SHORTEST_PACKED_LIST..=*PACKABLE_BYTES.end()).contains(&plain.len());
+        let packed = is_packable.then(|| encode(&Self::Packed(deflate_quickly(&plain))));
+        packed.filter(|packed| packed.len() < plain.len()).unwrap_or(plain)
     }
 
     /// Undoes one packing, and no more.
@@ -221,7 +241,7 @@ pub(crate) enum SyncMessage {
     WantSegments(Vec<Span>),
     /// Offer me at most this many bytes of this end of a bundle that is too large for me. A `Want` comes next.
     WantPart(BodyRange, u32),
-    /// It is on my disk.
+    /// It is on my disk. This also answers the offer of an unhurried load that was there already.
     Got(Load),
     /// Offer again what I declined.
     OfferAfresh,
@@ -309,6 +329,8 @@ pub(crate) enum Load {
     Pushed(u32),
     /// A segment that is coded against the earlier ones of its stream.
     Delta(Span),
+    /// The texts of one bundle that belong to another district's records.
+    Addendum(crate::bodies::addenda::Address),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -336,8 +358,6 @@ pub(crate) enum Urgency {
     Custody,
     /// Somebody is waiting for it.
     Asked,
-    /// A shelter has asked for it by itself, to make a record whole.
-    Completion,
     /// No copy has left the camp, or none with so good a carrier. The carrier is charged with it.
     Departure,
     /// It brings the bundle to one more site of its three.
@@ -348,6 +368,9 @@ pub(crate) enum Urgency {
     Spare,
     /// It is lasting already, and makes records whole at more shelters.
     Spread,
+    /// A shelter has asked for it by itself, to make a record whole. It comes last because it is flooded singly, at several
+    /// times the cost of the same text in a bundle or an addendum that may be on its way.
+    Completion,
 }
 
 impl Urgency {
@@ -371,6 +394,11 @@ pub(crate) struct Offer {
 impl Offer {
     pub fn new(urgency: Urgency, load: Load, bytes: u32) -> Self {
         Self { urgency, load, bytes, age: 0, copies: 0 }
+    }
+
+    /// Whether it earns no receipt, and nobody is waiting for it.
+    pub fn is_unhurried(&self) -> bool {
+        self.urgency == Urgency::Completion || matches!(self.load, Load::Addendum(_))
     }
 
     /// Lowest first. On the way to lasting, age makes up for urgency, so that a backlog leaves no bundle behind.

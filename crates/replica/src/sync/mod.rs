@@ -141,6 +141,8 @@ pub(crate) struct Exchange {
     /// The peer's versions of notices, once it has joined.
     pub their_notices: Option<Versions>,
     pub notices_due: BTreeSet<NoticeKey>,
+    /// Some receipts were not made due, since they proved nothing new.
+    pub has_receipts_withheld: bool,
     /// Receipts that the peer has asked for, though they are not meant for its district.
     proofs_wanted: BTreeSet<NoticeKey>,
     drained: bool,
@@ -389,6 +391,7 @@ impl Replica {
             paused: None,
             their_notices: None,
             notices_due: BTreeSet::new(),
+            has_receipts_withheld: false,
             proofs_wanted: BTreeSet::new(),
             drained: false,
             peer_drained: false,
@@ -944,7 +947,7 @@ impl Replica {
             }
             if exchange.ration.allows(link.sent + link.received) {
                 // Asks change all the time, and would leave no room for their answers if they went first.
-                let has_answer = urgency.is_some_and(Urgency::is_answer);
+                let has_answer = urgency == Some(Urgency::Asked);
                 let is_notices_turn = !has_answer && (is_overdue || self.has_asks_due(id));
                 let notice = if is_notices_turn { self.next_notice(id) } else { None };
                 if let Some(other) = notice.or_else(|| self.next_load(id)) {

@@ -143,7 +143,7 @@ impl Batch {
 pub(crate) struct PushLink {
     inbox: VecDeque<PushMessage>,
     advertised: Option<Millis>,
-    peer_delays: Option<Advert>,
+    pub(super) peer_delays: Option<Advert>,
     /// The labels that have yet to be offered, by priority. It has all that had been added up to `queued_through`.
     queue: BinaryHeap<(i16, UpdateId, CampId)>,
     queued_through: u64,
