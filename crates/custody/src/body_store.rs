@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bundle::Bundle;
 use super::unpacked::Unpacked;
+use crate::arrivals::Arrivals;
 use crate::holdings::{BodyRange, Holdings, Lane};
 use crate::release::{Grounds, Release, permit};
 
@@ -117,6 +118,7 @@ pub struct BodyStore {
     held: Holdings,
     /// Streams of which more is held than when `take_grown` was last called.
     grown: BTreeSet<Stream>,
+    pub arrivals: Arrivals,
     /// Heavy bundles of edits, whose remains are about to be made.
     pub rested: Vec<BodyRange>,
     /// How often this disk has had word that what was lasting may be so no longer.
@@ -210,6 +212,7 @@ impl BodyStore {
         let update = &entry.write.update;
         if update.body.is_some() {
             disk.save(Table::BodyIndex, &update.id.to_key(), &(Lane::of(update), entry.position));
+            self.arrivals.note(update.id);
         }
         BodyRange::both(entry.position).into_iter().for_each(|body_range| self.held.insert(body_range));
         self.grown.insert(entry.position.stream);
@@ -267,6 +270,7 @@ impl BodyStore {
         now: Millis,
     ) {
         for &(n, id) in bodies {
+            self.arrivals.note(id);
             disk.save(
                 Table::BodyIndex,
                 &id.to_key(),

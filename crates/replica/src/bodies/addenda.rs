@@ -7,7 +7,7 @@
 //! Addenda are spare copies. They earn no receipt and may be dropped at any time, since a shelter asks for whatever does not
 //! come (`districts/completion.rs`). See journal/addenda.md.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{DistrictId, Role, SecretKey, Signature};
@@ -33,6 +33,8 @@ const ADDENDUM: &str = "addendum";
 const EXAMINED: &[u8] = b"addenda made through";
 /// By this age it has crossed the widest province, or its shelters have asked for what they lack.
 const LIFE_HOURS: u8 = 240;
+/// Most camps are passed in this long.
+const LAG_LASTS: Millis = Millis::hours(24);
 /// The percentage of a phone's or a vehicle's disk that addenda may take.
 const SHARE: u64 = 10;
 /// The most that an addendum holds before compression. Texts beyond that are left to be asked for.
@@ -75,6 +77,8 @@ pub(crate) struct Addenda {
     /// The bundles of edits that have yet to be examined, and the time of arrival before which all others have been.
     unexamined: BTreeSet<BodyRange>,
     listed_through: Millis,
+    /// When this shelter lately took addenda for its district, and the age of the oldest. The latest are last.
+    lags: VecDeque<(Millis, u8)>,
 }
 
 fn key(address: Address) -> Vec<u8> {
@@ -113,6 +117,12 @@ impl Addenda {
 
     pub fn row(&self, disk: &dyn Disk, address: Address) -> Option<Vec<u8>> {
         disk.load(Table::Answers, &key(address)).map(|(_, row): (Millis, serde_bytes::ByteBuf)| row.into_vec())
+    }
+
+    /// How far behind the addenda are that are arriving here, if any are.
+    pub fn lag(&self, now: Millis) -> Millis {
+        let lately = self.lags.iter().find(|&&(when, _)| now - when < LAG_LASTS);
+        Millis::hours(lately.map_or(0, |&(_, age)| age.into()))
     }
 
     pub fn note_passed_on(&mut self, address: Address) {
@@ -176,6 +186,8 @@ impl Addenda {
         }
         self.keep(parts.cx, address, age, row);
         if parts.me.role == Role::Shelter && parts.districts.own() == Some(address.to) {
+            self.lags.retain(|&(when, older)| older > age && parts.cx.now - when < LAG_LASTS);
+            self.lags.push_back((parts.cx.now, age));
             // The carrier is not to blame for what a shelter has signed.
             let texts = inflate(&packed, MAX_UNPACKED_BYTES).ok().and_then(|bytes| decode::<Texts>(&bytes));
             let disk = &mut *parts.cx.disk;

@@ -70,15 +70,6 @@ fn is_genuine(held: BodyReader, fetch_requests: &FetchRequests, load: Load, row:
     Ok(sent.verify(held.disk, held.log, held.membership, id, digest).is_some())
 }
 
-impl BodyReader<'_> {
-    /// The bodies that are asked for, and that this device cannot give.
-    pub fn unanswered(self, gossip: &GossipState) -> Vec<UpdateId> {
-        let asks = gossip.asks().iter().filter(|&(&asker, _)| is_worth_answering(gossip, self.membership, asker));
-        let bodies = asks.flat_map(|(_, asks)| asks.bodies.iter().copied());
-        bodies.filter(|&id| !self.answers.has_body(id) && !self.body_store.has_body(self.disk, id)).collect()
-    }
-}
-
 /// How a replica's relayed answers stand, with those that are `coming`.
 macro_rules! relay_share {
     ($replica:expr, $coming:expr) => {{
@@ -92,6 +83,7 @@ pub(crate) use relay_share;
 
 impl Replica {
     pub(crate) fn answers_for(&mut self, id: LinkId) -> Vec<Offer> {
+        self.answerable.catch_up(&*self.cx.disk, &self.gossip, &mut self.body_store, &mut self.answers);
         let Some(peer) = self.links.peer(id) else { return Vec::new() };
         // A hub's keepers are on the way to nobody but themselves.
         let walks = self.hub.is_carrier(id) || (self.districts.is_divided() && self.hub.is_walker(id));
@@ -107,17 +99,18 @@ impl Replica {
             && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);
         let (mut offers, mut unreported) = (Vec::new(), Vec::new());
         for (&asker, asks) in askers.filter(|&(&asker, _)| is_worth_answering(&self.gossip, &self.membership, asker)) {
-            let (asks, unhurried) =
-                (self.gossip.asks_through(asker, asks, peer.device, peer.district), self.gossip.unhurried_asks(asker));
-            let has_it = |id| {
-                asker != peer.device && unhurried.contains(id) && self.peer_copies.has(peer.device, Load::Body(*id))
+            let terms = self.gossip.terms_of_asks(asker);
+            let is_open = |&(index, body): &(usize, UpdateId)| {
+                let has_it = || terms.is_unhurried(index) && self.peer_copies.has(peer.device, Load::Body(body));
+                (asker == peer.device || (terms.body_reaches(index, peer.district) && !has_it()))
+                    && !self.exchanges.has_offered(id, Load::Body(body))
             };
-            let bodies = asks.bodies.iter().filter(|&id| !has_it(id)).filter_map(|&id| {
+            let bodies = self.answerable.found(asker).filter(is_open).filter_map(|(index, id)| {
                 let held = || self.body_store.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
                 let bytes = self.answers.bytes_to_send(Load::Body(id)).or_else(held)?;
                 let urgency = match self.pushes.serves_askers(&self.gossip, &self.membership, id, peer.device) {
                     true => Urgency::Race,
-                    false if unhurried.contains(&id) => Urgency::Completion,
+                    false if terms.is_unhurried(index) => Urgency::Completion,
                     false => Urgency::Asked,
                 };
                 Some(Offer::new(urgency, Load::Body(id), bytes))
@@ -125,7 +118,9 @@ impl Replica {
             let mut bodies = Vec::from_iter(bodies);
             bodies.sort_by_key(|offer| offer.urgency == Urgency::Completion);
             offers.extend(bodies.into_iter().enumerate());
-            for (&number, inquiry) in &asks.inquiries {
+            for (&number, inquiry) in
+                asks.inquiries.iter().filter(|_| asker == peer.device || terms.inquiries_reach(peer.district))
+            {
                 let load = Load::Report(asker, number);
                 match self.answers.bytes_to_send(load) {
                     Some(size) => offers.push((0, Offer::new(Urgency::Asked, load, size))),

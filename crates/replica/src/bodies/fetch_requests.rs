@@ -95,6 +95,11 @@ impl FetchRequests {
         self.ledger.given_up().collect()
     }
 
+    /// The names that are no longer sent out, though no shelter has answered.
+    pub fn names_given_up(&self) -> Vec<String> {
+        self.ledger.names_given_up().cloned().collect()
+    }
+
     /// A peer is in range that could bring an answer.
     pub fn note_contact(&mut self, now: Millis) {
         self.ledger.note_contact(now);
@@ -231,6 +236,7 @@ impl FetchRequests {
     /// The same, but a contact that is open does not take it at once. Its shelter may only give the same report again.
     pub(super) fn inquire_again(&mut self, cx: &mut Context, name: &str) -> bool {
         self.answered.remove(name);
+        self.ledger.forget_name(name);
         if self.inquiries.values().any(|(inquiry, _)| inquiry.names.contains(name)) {
             return true;
         }
@@ -248,7 +254,7 @@ impl FetchRequests {
     /// More has arrived, so some wishes may have come true, or become more exact.
     pub(crate) fn review_soon(&mut self, cx: &mut Context) {
         let has_records =
-            self.whole.len() + self.completing.len() + self.ledger.queued() + self.ledger.given_up().count() > 0;
+            self.whole.len() + self.completing.len() + self.ledger.queued() > 0 || self.ledger.has_given_up();
         if has_records || !self.inquiries.is_empty() || self.draft != Inquiry::default() {
             cx.timers.set(Timer::PublishAsks, cx.now + Millis(500));
         }
@@ -268,7 +274,10 @@ impl FetchRequests {
                     self.whole.remove(&record);
                     self.ledger.give_up(record, now);
                 }
-                Ask::Inquiry(number) => _ = self.inquiries.remove(&number),
+                Ask::Inquiry(number) => {
+                    let names = self.inquiries.remove(&number).into_iter().flat_map(|(inquiry, _)| inquiry.names);
+                    self.ledger.give_up_names(names, now);
+                }
             }
         }
         let is_here = |&id: &UpdateId| held.answers.has_body(id) || held.body_store.has_body(held.disk, id);

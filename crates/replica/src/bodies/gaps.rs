@@ -133,11 +133,9 @@ impl Replica {
             !self.districts.needs_neighbours(self.cx.now)
                 && self.scoping.origin_of(&self.membership, first).is_some_and(|it| Some(it) != self.districts.own())
         };
-        if let Some((remains, bodies)) =
-            remains::take_remains(&mut self.body_store, &*self.cx.disk, &self.log, is_abroad)
-        {
-            let bytes =
-                encode(&Bundle::remains(&*self.cx.disk, remains.span, &bodies, self.me.device, &self.enrolment.secret));
+        let me = (self.me.device, &self.enrolment.secret);
+        if let Some(bundle) = remains::take_remains(&mut self.body_store, &*self.cx.disk, &self.log, me, is_abroad) {
+            let (remains, bytes) = (bundle.body_range, encode(&bundle));
             if self.make_room_for(Use::Spare, bytes.len() as u64) {
                 self.body_store.store_bundle(&mut *self.cx.disk, remains, &bytes, &[], Provenance::Spare, self.cx.now);
                 self.exchanges.invalidate_offers();

@@ -4,6 +4,7 @@ pub(crate) mod addenda;
 #[cfg(test)]
 mod addenda_tests;
 mod answer_store;
+mod answerable;
 pub(crate) mod answers;
 pub(crate) mod camp_backlog;
 pub(crate) mod custody_proof;
@@ -34,6 +35,7 @@ use floodline_custody::{body_store, bundle};
 
 pub(crate) use self::addenda::Addenda;
 pub(crate) use self::answer_store::Answers;
+pub(crate) use self::answerable::Answerable;
 pub(crate) use self::body_store::{BodyStore, Manifest, Provenance, is_light};
 pub(crate) use self::bundle::Bundle;
 pub(crate) use self::fetch_requests::{FetchRequests, GIVE_UP_AFTER};

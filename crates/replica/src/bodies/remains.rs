@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::Role;
-use floodline_record::{Body, UpdateId};
+use floodline_fleet::{Role, SecretKey};
+use floodline_record::{Body, DeviceId, UpdateId};
 
 use super::bundle::Bundle;
 use crate::Millis;
@@ -83,16 +83,19 @@ pub(super) fn current_texts(disk: &dyn Disk, log: &IndexedLog, body_range: BodyR
     known.then(|| current.collect())
 }
 
-/// The range and the bodies of the next rested bundle's remains. They leave out the texts of records whose first body
+/// The next rested bundle's remains, signed by this shelter. They leave out the texts of records whose first body
 /// `is_abroad`, since addenda take those.
 pub(super) fn take_remains(
     body_store: &mut BodyStore,
     disk: &dyn Disk,
     log: &IndexedLog,
+    (me, secret): (DeviceId, &SecretKey),
     is_abroad: impl Fn(UpdateId) -> bool,
-) -> Option<(BodyRange, Vec<(UpdateId, Body)>)> {
+) -> Option<Bundle> {
     let body_range = body_store.rested.pop()?;
     let texts = current_texts(disk, log, body_range)?.into_iter();
-    let staying = texts.filter(|it| !is_abroad(it.first) || body_store.has_body(disk, it.first));
-    Some((body_range.remains(), staying.map(|it| (it.id, it.body)).collect()))
+    let (staying, leaving): (Vec<_>, Vec<_>) =
+        texts.partition(|it| !is_abroad(it.first) || body_store.has_body(disk, it.first));
+    let staying = Vec::from_iter(staying.into_iter().map(|it| (it.id, it.body)));
+    Some(Bundle::remains(disk, body_range.span, &staying, &Vec::from_iter(leaving.iter().map(|it| it.id)), me, secret))
 }

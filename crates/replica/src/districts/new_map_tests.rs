@@ -144,6 +144,10 @@ fn shelters_complete_a_record_of_which_they_have_no_note() {
     rounds(&mut bed, 2);
     bed.edit(3, record, json!({"set": {"notes": noise(1, 3000)}}));
     tour(&mut bed, coast, &[3]);
+    // An earlier release made no addenda.
+    bed.devices[3].cx.disk.clear(Table::Answers, crate::inventory::SharedKey::ADDENDA);
+    bed.restart(3, false);
+    bed.wait(Millis::minutes(1));
     [3, 0].into_iter().for_each(|town| bed.meet(border, town));
     tour(&mut bed, hills, &[0, 1, 2]);
     // An earlier release deleted its note when it asked, and no release makes one before the fleet is divided.

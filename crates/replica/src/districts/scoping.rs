@@ -18,7 +18,7 @@ use super::origins::Origins;
 use super::receipt_requests::ReceiptRequests;
 use super::routes::{RouteTable, Routes};
 use super::{AskDetails, Audience, Audiences, Districts};
-use crate::bodies::{Answers, BodyStore, FetchRequests};
+use crate::bodies::{Addenda, Answers, BodyStore, FetchRequests};
 use crate::context::Context;
 use crate::custody::Standing;
 use crate::custody::holdings::{BodyRange, Lane};
@@ -241,12 +241,12 @@ impl Scoping {
         districts: &Districts,
         membership: &Membership,
         log: &IndexedLog,
-        body_store: &BodyStore,
-        answers: &Answers,
+        (body_store, answers, addenda): (&BodyStore, &Answers, &Addenda),
     ) -> BTreeSet<RecordId> {
         if districts.me.role == Role::Shelter {
-            let origin = &|body| self.origins.of(membership, body);
-            self.completion.review(cx, Sources { log, body_store, answers, home: districts.own(), origin });
+            let origin = &|body| self.origins.of(membership, body).filter(|_| membership.is_divided());
+            let (home, lag) = (districts.own(), addenda.lag(cx.now));
+            self.completion.review(cx, Sources { log, body_store, answers, home, origin, lag });
         }
         self.completion.wanted()
     }

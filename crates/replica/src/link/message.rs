@@ -351,6 +351,10 @@ pub(crate) struct Prefix {
 /// A light bundle of edits that is this old goes ahead of the backlog of other bundles.
 const EDITS_OVERDUE_HOURS: u8 = 36;
 
+/// An addendum is the only copy that is making its texts' records whole. It goes after pressing pushes, and after any bundle
+/// that has long been on its way, but ahead of the spare copies of one that has not.
+const ADDENDUM_STEP: u32 = 13;
+
 /// Why a load should cross a link, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Urgency {
@@ -408,6 +412,9 @@ impl Offer {
         let is_light = matches!(self.load, Load::Bundle(body_range) if is_light(body_range, self.bytes));
         if is_light && self.age >= EDITS_OVERDUE_HOURS && self.urgency >= Urgency::Departure {
             return (Urgency::Departure, Reverse(u32::MAX));
+        }
+        if let Load::Addendum(_) = self.load {
+            return (Urgency::Departure, Reverse(ADDENDUM_STEP));
         }
         let weight = match self.urgency {
             Urgency::Departure => 16,
