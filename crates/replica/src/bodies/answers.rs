@@ -403,10 +403,8 @@ impl Replica {
         if asks != Asks::default() && self.membership.is_lost(self.me.device) {
             self.publish(Topic::Found, &());
         }
-        if asks != Asks::default()
-            || self.scoping.asks_for_receipts()
-            || self.gossip.version((Topic::Asks, self.me.device)) > 0
-        {
+        let has_notice = asks != Asks::default() || self.gossip.version((Topic::Asks, self.me.device)) > 0;
+        if self.scoping.asks_for_receipts() || (has_notice && self.fetch_requests.take_turn_to_publish(&mut self.cx)) {
             self.publish(Topic::Asks, &asks);
         }
     }

@@ -87,7 +87,7 @@ impl Message {
         let is_a_list = match self {
             Self::Exchange(message) => matches!(
                 message,
-                Join { .. } | Recall(_) | Follow(_) | Have(_) | Offer { .. } | Want(_) | Push(_) | Unsettled(..)
+                Join { .. } | Recall(_) | Follow(_) | Have(_) | Offer { .. } | Want(..) | Push(_) | Unsettled(..)
             ),
             other => matches!(other, Self::Notice(_) | Self::Notices(_) | Self::MembershipVersions(_)),
         };
@@ -235,13 +235,14 @@ pub(crate) enum SyncMessage {
         early: bool,
     },
     Push(PushMessage),
-    /// Indexes into the last offer, each with the bytes of it that I already have.
-    Want(Vec<(u16, Option<Prefix>)>),
+    /// Indexes into the last offer, each with the bytes of it that I already have. Then those of the unhurried loads
+    /// that I have whole, and need not be offered again.
+    Want(Vec<(u16, Option<Prefix>)>, Vec<u16>),
     /// I have these spans only through editions, so send their segments ahead of their bundles. A `Want` comes next.
     WantSegments(Vec<Span>),
     /// Offer me at most this many bytes of this end of a bundle that is too large for me. A `Want` comes next.
     WantPart(BodyRange, u32),
-    /// It is on my disk. This also answers the offer of an unhurried load that was there already.
+    /// It is on my disk.
     Got(Load),
     /// Offer again what I declined.
     OfferAfresh,

@@ -120,15 +120,17 @@ impl Loading {
         if self.expected.len() > MAX_EXPECTED { Err(Fault::Overloaded) } else { Ok(()) }
     }
 
-    pub fn take_want(&mut self, wanted: &[(u16, Option<Prefix>)]) -> Result<(), Fault> {
-        let offers = self.unanswered.take().filter(|offers| wanted.len() <= offers.len()).ok_or(Fault::OutOfTurn)?;
+    /// Returns the loads that the peer `had` already.
+    pub fn take_want(&mut self, wanted: &[(u16, Option<Prefix>)], had: &[u16]) -> Result<Vec<Load>, Fault> {
+        let offers =
+            self.unanswered.take().filter(|it| wanted.len() + had.len() <= it.len()).ok_or(Fault::OutOfTurn)?;
         for &(index, prefix) in wanted {
             let offer = *offers.get(usize::from(index)).ok_or(Fault::Garbled)?;
             self.early_bytes += if self.has_offered { 0 } else { u64::from(offer.bytes) };
             self.wanted.push_back((offer, prefix));
         }
         self.wanted.make_contiguous().sort_by_key(|(offer, _)| offer.rank());
-        Ok(())
+        had.iter().map(|&index| offers.get(usize::from(index)).map(|offer| offer.load).ok_or(Fault::Garbled)).collect()
     }
 
     pub fn enclose(&mut self, log: &Log, relay: &MemoryRelay, spans: &[Span]) -> Result<(), Fault> {
@@ -495,6 +497,7 @@ impl Replica {
         let known = (&self.gossip, &self.membership, &self.districts);
         let delivered = carrying.map(|(it, peer)| it.owed_receipts.answer(known, peer, &offers)).unwrap_or_default();
         let (mut wanted, mut expected, mut segments) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let mut had = Vec::new();
         let takes_segments = self.exchanges[&id].following.is_some();
         let is_on_route = self.exchanges[&id].is_on_route;
         let is_expected = |segment| self.exchanges.expects_bundle_in(segment);
@@ -548,12 +551,12 @@ impl Replica {
                     Load::Body(body) => self.answers.has_body(body) || self.body_store.has_body(&*self.cx.disk, body),
                     load => !self.lacks(load),
                 };
-                if let Some(peer) = self.links.peer(id).filter(|it| it.bond != Bond::Thin)
+                if let Some(peer) = self.links.peer(id)
                     && offer.is_unhurried()
                     && is_here()
                 {
                     self.peer_copies.note(self.cx.now, peer.device, offer.load);
-                    self.send(id, SyncMessage::Got(offer.load));
+                    had.push(index as u16);
                 }
                 continue;
             }
@@ -635,7 +638,7 @@ impl Replica {
         if !segments.is_empty() {
             self.send(id, SyncMessage::WantSegments(Vec::from_iter(segments)));
         }
-        self.send(id, SyncMessage::Want(wanted));
+        self.send(id, SyncMessage::Want(wanted, had));
     }
 
     /// Whether this hub declines a member's offer, because the camp has enough copies. If it must take the bundle all the

@@ -775,7 +775,12 @@ impl Replica {
             SyncMessage::Unasked(offer) if exchange.bond == Bond::Far => exchange.loading.expect_unasked(offer)?,
             SyncMessage::Unasked(_) => return Err(Fault::OutOfTurn),
             SyncMessage::Push(message) => exchange.loading.pushing.receive(message)?,
-            SyncMessage::Want(wanted) => exchange.loading.take_want(&wanted)?,
+            SyncMessage::Want(wanted, had) => {
+                let peer = self.links.peer(id).ok_or(Fault::OutOfTurn)?.device;
+                for load in exchange.loading.take_want(&wanted, &had)? {
+                    self.peer_copies.note(self.cx.now, peer, load);
+                }
+            }
             SyncMessage::WantSegments(spans) => exchange.loading.enclose(&self.log, &self.memory_relay, &spans)?,
             SyncMessage::OfferAfresh => {
                 exchange.loading.start_afresh();
