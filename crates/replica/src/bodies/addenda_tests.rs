@@ -56,6 +56,17 @@ fn a_note_reaches_every_shelter_of_its_records_district_unasked_though_its_carri
 }
 
 #[test]
+fn a_note_on_a_record_whose_create_has_not_come_goes_to_its_creators_district() {
+    let (mut bed, _) = noted();
+    let unheard_of = bed.create(HOME, json!({"text": noise(3, 300)}));
+    bed.edit(ABROAD, unheard_of, json!({"set": {"note": noise(4, 300)}}));
+    [(FOREIGN_TRUCK, ABROAD), (TRUNK, ABROAD), (TRUNK, HOME)]
+        .into_iter()
+        .for_each(|(truck, stop)| bed.meet(truck, stop));
+    assert_eq!(bed.read(HOME, unheard_of).unwrap().value("note"), Some(&noise(4, 300)));
+}
+
+#[test]
 fn a_shelter_asks_for_a_note_whose_addendum_was_lost() {
     let (mut bed, record) = noted();
     let load = Load::Addendum(address(&bed, TRUNK));

@@ -72,10 +72,15 @@ pub(super) fn current_texts(disk: &dyn Disk, log: &IndexedLog, body_range: BodyR
     let (mut records, mut firsts) = (BTreeMap::new(), BTreeMap::new());
     let known = log.visit(disk, body_range.span, |_, update| {
         if body_range.lane.carries(update) {
-            let needed = records.entry(update.record()).or_insert_with(|| {
-                log.index().get(disk, update.record()).map(|record| record.bodies()).unwrap_or_default()
+            let id = update.record();
+            let (needed, first) = records.entry(id).or_insert_with(|| {
+                let record = log.index().get(disk, id).unwrap_or_default();
+                let needed = record.bodies();
+                // An edit can be days ahead of its record's create, which is then taken to have a body.
+                let first = if record.origin.is_some() { first_body(id, &needed) } else { Some(id) };
+                (needed, first)
             });
-            let first = first_body(update.record(), needed).filter(|_| needed.contains_key(&update.id));
+            let first = first.filter(|_| needed.contains_key(&update.id));
             firsts.extend(first.map(|first| (update.id, first)));
         }
     });
