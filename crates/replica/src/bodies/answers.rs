@@ -102,8 +102,7 @@ impl Replica {
             let terms = self.gossip.terms_of_asks(asker);
             let is_open = |&(index, body): &(usize, UpdateId)| {
                 let has_it = || terms.is_unhurried(index) && self.peer_copies.has(peer.device, Load::Body(body));
-                (asker == peer.device || (terms.body_reaches(index, peer.district) && !has_it()))
-                    && !self.exchanges.has_offered(id, Load::Body(body))
+                asker == peer.device || (terms.body_reaches(index, peer.district) && !has_it())
             };
             let bodies = self.answerable.found(asker).filter(is_open).filter_map(|(index, id)| {
                 let held = || self.body_store.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
