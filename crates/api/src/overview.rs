@@ -55,6 +55,9 @@ pub struct Overview {
     pub vehicles: Vec<VehicleOverview>,
     /// Empty in a fleet of one district.
     pub districts: Vec<DistrictOverview>,
+    /// The devices whose data folders a thief could read: this one, and any that said so when it last linked to them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unprotected: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

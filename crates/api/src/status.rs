@@ -8,14 +8,32 @@ use utoipa::ToSchema;
 use crate::schema::Id;
 use crate::{CampNews, HeldBack, RecordId, TimeEstimate};
 
+/// Every data folder is encrypted. This says where its key is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Protection {
+    /// In the folder itself, so whoever has the folder can read it.
+    Unprotected,
+    /// With the platform's keystore, so the device starts by itself.
+    Keystore,
+    /// Under the passwords of its staff, one of which is needed at each start.
+    Password,
+    /// The device knows that it is revoked, and answers only `status`. After a restart, only the fleet's key opens it.
+    Revoked,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub device: u32,
     pub name: String,
     pub role: String,
     pub camp: Option<String>,
-    /// `hub`, `keeper`, `member`, `carrier`, `searching` for a hub, or `read_only` while its disk is full.
+    /// `hub`, `keeper`, `member`, `carrier`, `searching` for a hub, or `read_only` while its disk is full. A device that
+    /// waits for its key is `locked`, and gives only its number, its role and its protection.
     pub duty: String,
+    /// What keeps a thief from reading its data folder. A simulated device has no folder.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub protection: Option<Protection>,
     #[serde(default)]
     pub time: TimeEstimate,
     pub catching_up: bool,

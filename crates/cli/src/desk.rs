@@ -1,6 +1,6 @@
 //! The desk's commands: importing, exporting, and who may sign in.
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -58,10 +58,7 @@ impl Command {
             Self::Export { subject, file } => export(open()?, subject, file.as_deref()),
             Self::Staff { name } => {
                 let client = open()?.client;
-                let password = match io::stdin().is_terminal() {
-                    true => rpassword::prompt_password(format!("A password for {name}: "))?,
-                    false => io::stdin().lines().next().transpose()?.unwrap_or_default(),
-                };
+                let password = crate::unlocking::read_password(&format!("A password for {name}: "))?;
                 client.submit("/staff", [("name", &*name), ("password", &password)])?;
                 global.output().show(&serde_json::json!({ "name": name }), || format!("{name} can now sign in."))
             }

@@ -138,7 +138,11 @@ fn describe_overview(overview: &Overview) -> String {
             camp.name, at.latitude, at.longitude
         ))
     }));
-    format!("{unconfirmed}Camps\n{camps}\nVehicles, where last seen\n{vehicles}")
+    let unprotected = match &overview.unprotected[..] {
+        [] => String::new(),
+        names => format!("\nUnprotected, so that a thief could read their disks\n  {}", names.join(", ")),
+    };
+    format!("{unconfirmed}Camps\n{camps}\nVehicles, where last seen\n{vehicles}{unprotected}")
 }
 
 fn waits(plan: &Plan, network: &Network) -> String {

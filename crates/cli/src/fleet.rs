@@ -1,5 +1,6 @@
 //! The coordinator's commands. None of them needs a network.
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -11,11 +12,13 @@ use floodline_fleet::{Authority, Fleet, SignedMap, is_good_name};
 use floodline_node::stamped::{self, FileError};
 use floodline_node::{Folder, random, read_fleet, wall_clock};
 use floodline_platform::{create_private_file, file_id, open_folder_lock, sync_folder};
+use serde::Serialize;
 use serde_json::json;
 
 use crate::districts::Divide;
 use crate::enrol::Enrol;
 use crate::output::{Output, count, table};
+use crate::passphrase::Passphrase;
 
 const FILE_KIND: &str = "fleet key";
 
@@ -42,6 +45,19 @@ pub enum FleetCommand {
     /// Create a fleet, and the key that enrols its devices
     Create {
         name: String,
+        /// Protect the key with a passphrase, which is asked for, or read from standard input
+        #[arg(long)]
+        passphrase: bool,
+        #[command(flatten)]
+        key: KeyFile,
+    },
+    /// Give the fleet's key a passphrase, or a new one. It is asked for, or read from standard input
+    ///
+    /// Commands that use the key then ask for it, or take it from FLOODLINE_PASSPHRASE. Nothing can replace a forgotten one.
+    Passphrase {
+        /// Leave the key with no passphrase
+        #[arg(long)]
+        remove: bool,
         #[command(flatten)]
         key: KeyFile,
     },
@@ -65,6 +81,8 @@ pub struct KeyFile {
     /// The fleet's key, which only the coordinator has
     #[arg(long = "fleet", env = "FLOODLINE_FLEET", default_value = "fleet.key", value_name = "FILE")]
     path: PathBuf,
+    #[arg(skip)]
+    passphrase: RefCell<Option<Passphrase>>,
 }
 
 /// A file's inode, and when it was made.
@@ -86,34 +104,47 @@ impl KeyFile {
         self.path.exists()
     }
 
-    pub fn read(&self) -> Result<Authority> {
-        if let Ok((mut authority, map)) = stamped::read::<(Authority, SignedMap)>(&self.path, FILE_KIND) {
-            authority.fleet.map = Some(map.into());
-            return Ok(authority);
-        }
-        match stamped::read(&self.path, FILE_KIND) {
+    /// What the file has, inside any passphrase.
+    fn bytes(&self) -> Result<Vec<u8>> {
+        match std::fs::read(&self.path).map_err(FileError::at(&self.path)) {
             Err(error) if error.is_missing() => bail!(
                 "there is no fleet key at {}: name it with --fleet, or make one with `floodline fleet create NAME`",
                 self.path.display()
             ),
-            authority => Ok(authority?),
+            bytes => Passphrase::open(bytes?, &self.path, &mut self.passphrase.borrow_mut()),
         }
+    }
+
+    /// Under the passphrase that the file was read with, if it had one.
+    fn encode(&self, value: &impl Serialize) -> Vec<u8> {
+        let bytes = stamped::encode(FILE_KIND, value);
+        self.passphrase.borrow().as_ref().map(|passphrase| passphrase.seal(&bytes)).unwrap_or(bytes)
+    }
+
+    pub fn read(&self) -> Result<Authority> {
+        let bytes = self.bytes()?;
+        if let Ok((mut authority, map)) = stamped::decode::<(Authority, SignedMap)>(&bytes, &self.path, FILE_KIND) {
+            authority.fleet.map = Some(map.into());
+            return Ok(authority);
+        }
+        Ok(stamped::decode(&bytes, &self.path, FILE_KIND)?)
     }
 
     /// The latest district map follows the key, if the fleet has one.
     pub fn save(&self, authority: &Authority) -> Result<()> {
-        match &authority.fleet.map {
-            Some(map) => Ok(stamped::write(&self.path, FILE_KIND, &(authority, &**map))?),
-            None => Ok(stamped::write(&self.path, FILE_KIND, authority)?),
-        }
+        let bytes = match &authority.fleet.map {
+            Some(map) => self.encode(&(authority, &**map)),
+            None => self.encode(authority),
+        };
+        Ok(stamped::replace(&self.path, &bytes)?)
     }
 
-    /// Writes a new fleet's key, followed by the identity of its own file, which no copy will have.
-    fn create(&self, authority: &Authority) -> std::io::Result<()> {
-        let mut file = create_private_file(&self.path)?;
-        let bytes = stamped::encode(FILE_KIND, &(authority, identity(&self.path)?));
+    /// Writes a new fleet's key to `path`, followed by the identity of its own file, which no copy will have.
+    fn create(&self, path: &Path, authority: &Authority) -> std::io::Result<()> {
+        let mut file = create_private_file(path)?;
+        let bytes = self.encode(&(authority, identity(path)?));
         if let Err(error) = file.write_all(&bytes).and_then(|()| file.sync_all()) {
-            return std::fs::remove_file(&self.path).and(Err(error));
+            return std::fs::remove_file(path).and(Err(error));
         }
         sync_folder(self.folder())
     }
@@ -121,8 +152,23 @@ impl KeyFile {
     /// Whether this is the very file that `fleet create` made, unchanged. If a copy of that has enrolled nobody, the
     /// original may have.
     pub fn is_original(&self) -> bool {
-        let stamp = stamped::read::<(Authority, Identity)>(&self.path, FILE_KIND).map(|(_, stamp)| stamp);
-        matches!((stamp, identity(&self.path)), (Ok(stamp), Ok(file)) if stamp == file)
+        let stamp = self.bytes().and_then(|bytes| Ok(stamped::decode(&bytes, &self.path, FILE_KIND)?));
+        matches!((stamp, identity(&self.path)), (Ok::<(Authority, Identity), _>((_, stamp)), Ok(file)) if stamp == file)
+    }
+
+    /// An original stays one, and what the old file held is written over.
+    fn change_passphrase(&self, choose: impl FnOnce() -> Result<Option<Passphrase>>) -> Result<()> {
+        let ((authority, _lock), is_original) = (self.load()?, self.is_original());
+        self.passphrase.replace(choose()?);
+        stamped::erasing_the_old(&self.path, || {
+            if !is_original {
+                return self.save(&authority);
+            }
+            let draft = self.path.with_extension("draft");
+            let _ = std::fs::remove_file(&draft);
+            let replaced = self.create(&draft, &authority).and_then(|()| std::fs::rename(&draft, &self.path));
+            Ok(replaced.and_then(|()| sync_folder(self.folder())).map_err(FileError::at(&self.path))?)
+        })
     }
 
     fn folder(&self) -> &Path {
@@ -133,7 +179,11 @@ impl KeyFile {
 impl Command {
     pub fn run(self, output: Output) -> Result<()> {
         match self {
-            Self::Fleet(FleetCommand::Create { name, key }) => create(&name, &key, output),
+            Self::Fleet(FleetCommand::Create { name, passphrase, key }) => create(&name, passphrase, &key, output),
+            Self::Fleet(FleetCommand::Passphrase { remove, key }) => {
+                key.change_passphrase(|| (!remove).then(Passphrase::choose).transpose())?;
+                output.show(&json!({"passphrase": !remove}), || "Done. Any copies of the key are as they were.".into())
+            }
             Self::Fleet(FleetCommand::List(key)) => list(&key.load()?.0.fleet, output),
             Self::Fleet(FleetCommand::CatchUp { from, key }) => catch_up(from, &key, output),
             Self::Fleet(FleetCommand::Divide(divide)) => divide.run(output),
@@ -143,11 +193,12 @@ impl Command {
     }
 }
 
-fn create(name: &str, key: &KeyFile, output: Output) -> Result<()> {
+fn create(name: &str, has_passphrase: bool, key: &KeyFile, output: Output) -> Result<()> {
     let path = key.path.display();
     ensure!(is_good_name(name), "a fleet's name is 1 to 64 bytes of plain text");
     ensure!(!key.path.exists(), "{path} already exists, and was left alone: name another file with --fleet");
-    key.create(&Authority::found(name, wall_clock(), random())).map_err(FileError::at(&key.path))?;
+    key.passphrase.replace(has_passphrase.then(Passphrase::choose).transpose()?);
+    key.create(&key.path, &Authority::found(name, wall_clock(), random())).map_err(FileError::at(&key.path))?;
     output.show(&json!({"fleet": name, "key": key.path}), || {
         format!("Created {name}. Whoever has {path} can enrol devices: keep it off them, and keep a copy safe.")
     })

@@ -9,17 +9,20 @@ mod devices;
 mod districts;
 mod drive;
 mod enrol;
+mod exposure;
 mod ferries;
 mod fleet;
 mod import;
 mod logging;
 mod output;
+mod passphrase;
 mod reading;
 mod rulings;
 mod serve;
 mod showing;
 mod status;
 mod stranded;
+mod unlocking;
 mod unread;
 mod verify;
 mod volunteers;
@@ -71,6 +74,9 @@ struct Global {
     /// The API's token, if the data folder is not at hand
     #[arg(long, global = true, env = "FLOODLINE_TOKEN", hide_env_values = true)]
     token: Option<String>,
+    /// For commands that read a data folder that a password protects: whose password to ask for
+    #[arg(long, global = true, value_name = "NAME")]
+    unlock_as: Option<String>,
     /// Print JSON, for programs
     #[arg(long, global = true)]
     json: bool,
@@ -113,6 +119,8 @@ enum Command {
     #[command(flatten)]
     Volunteers(volunteers::Command),
     #[command(flatten)]
+    Unlocking(unlocking::Command),
+    #[command(flatten)]
     Rulings(rulings::Command),
     #[command(flatten)]
     Ferries(ferries::Command),
@@ -141,12 +149,13 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Desk(command) => command.run(global),
         Command::Fleet(command) => command.run(output),
         Command::Volunteers(command) => command.run(global),
+        Command::Unlocking(command) => command.run(global),
         Command::Rulings(command) => command.run(global),
         Command::Ferries(command) => command.run(&mut device()?, output),
         Command::Drive(command) => command.run(global),
         Command::Stranded(writes) => writes.run(stranded::Whose::Own, &mut device()?, output),
         Command::HeldBack(writes) => writes.run(stranded::Whose::HeldBack, &mut device()?, output),
-        Command::Verify(verify) => verify.run(&global.data(), output),
+        Command::Verify(verify) => verify.run(global),
         Command::Openapi => output::print(&serde_json::to_string_pretty(&floodline_node::openapi())?),
         Command::Completions { shell } => {
             let mut script = Vec::new();
@@ -173,7 +182,11 @@ mod tests {
 
     #[test]
     fn every_command_that_the_guide_and_the_help_give_is_understood() {
-        let guide = concat!(include_str!("../../../docs/deploy.md"), include_str!("../../../docs/troubleshooting.md"));
+        let guide = concat!(
+            include_str!("../../../docs/deploy.md"),
+            include_str!("../../../docs/troubleshooting.md"),
+            include_str!("../../../docs/encryption.md")
+        );
         let lines = guide.lines().chain(FIRST_STEPS.lines().map(str::trim));
         let commands: Vec<_> = lines.filter(|line| line.starts_with("floodline ")).collect();
         assert!(commands.len() > 20);

@@ -44,9 +44,18 @@ pub enum Command {
         #[arg(long, value_name = "TIME", value_parser = moment)]
         undo_since: Option<i64>,
     },
+    /// At a shelter: list the records that a lost or stolen device may have held
+    HeldBy {
+        /// Its name, or its number
+        device: String,
+        /// For a handheld, also list the records of other camps, which it had only if it looked them up or was a hub
+        #[arg(long)]
+        all: bool,
+    },
     /// Undo `lost` or `revoke`, with the fleet's key
     ///
-    /// Run it at a device that has heard of the ruling. A volunteer who is refused only because their shelter was
+    /// Run it at a device that has heard of the ruling. A revoked device that has been restarted has no key with which to
+    /// hear of this, so run it there too. A volunteer who is refused only because their shelter was
     /// revoked needs no key: any other shelter that knows of them can readmit them.
     Reinstate {
         #[command(flatten)]
@@ -94,11 +103,20 @@ struct Roll<'a> {
 
 impl Command {
     pub fn run(self, global: &Global) -> Result<()> {
+        if let Self::Reinstate { key, .. } = &self {
+            crate::unlocking::unlock_device(global, global.unlock_as.as_deref(), key)?;
+        }
         let mut roll = Roll { global, connection: Connection::open(global)?, devices: Vec::new() };
         let known: Vec<KnownDevice> = roll.call("devices", &())?;
         roll.devices = known.iter().map(|known| known.enrolled.clone()).collect();
         match self {
             Self::Devices(filter) => devices::list(&known, filter, global.output()),
+            Self::HeldBy { device, all } => {
+                let device = identify(&device, &roll.devices)?;
+                let lost =
+                    roll.known(device).next().cloned().ok_or_else(|| anyhow!("device {device} is not known here"))?;
+                crate::exposure::list(&mut roll.connection, &lost, all, global.output())
+            }
             Self::Lost { subject, restore } => roll.rule(&subject, false, restore.then_some(i64::MIN)),
             Self::Revoke { subject, undo_since } => roll.rule(&subject, true, undo_since),
             Self::Reinstate { subject, its_victims, key } => roll.reinstate(&subject, its_victims, &key),

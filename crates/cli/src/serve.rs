@@ -57,6 +57,7 @@ impl Serve {
         setup.config.links = self.links.unwrap_or(setup.config.links);
         crate::desk::load_wording(data)?;
         let admission = if self.driven.is_some() { Admission::Demonstration } else { Admission::Staff };
+        setup = setup.with_locked_pages(floodline_desk::locked_pages(folder.keyring().clone()));
         let host = Host { drives: Arc::new(DeskDrives(folder.clone())), folder, config: setup.config.clone() };
         setup = setup.with_pages(move |handle| floodline_desk::router(handle, admission, host));
         if let Some(policy) = self.driven {

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use anyhow::Result;
-use floodline_api::{CampNews, Contact, FailedLink, Fork, LinkFailure, Neighbour, Reply, Request, Status};
+use floodline_api::{CampNews, Contact, FailedLink, Fork, LinkFailure, Neighbour, Protection, Reply, Request, Status};
 
 use crate::connection::{Connection, unexpected};
 use crate::output::{Output, count, size, span, table};
@@ -13,8 +13,24 @@ const MAX_NEIGHBOURS_SHOWN: usize = 12;
 
 pub fn run(device: &mut Connection, output: Output) -> Result<()> {
     let Reply::Status(status) = device.ask(Request::Status)? else { return unexpected() };
-    let sections =
-        [identity, time, shared_numbers, forks, writes, fetches, neighbours, failed_links, contacts, news, disk];
+    if status.duty == "locked" {
+        let why = floodline_node::FolderError::Locked(status.protection.unwrap_or(Protection::Password));
+        return output.show(&status, || format!("Device {}, a {}: {why}.", status.device, status.role));
+    }
+    let sections = [
+        identity,
+        protection,
+        time,
+        shared_numbers,
+        forks,
+        writes,
+        fetches,
+        neighbours,
+        failed_links,
+        contacts,
+        news,
+        disk,
+    ];
     output.show(&status, || {
         sections
             .map(|section| section(&status))
@@ -63,6 +79,21 @@ fn identity(status: &Status) -> String {
         false => "",
     };
     format!("{name} (device {device}), a {role}{camp}. {duty}{behind}{lost}{}\n", cut_off.unwrap_or_default())
+}
+
+fn protection(status: &Status) -> String {
+    match status.protection {
+        Some(Protection::Unprotected) => {
+            "It is UNPROTECTED: whoever has its data folder can read it. Give it a password with `floodline protect NAME`.\n"
+        }
+        Some(Protection::Keystore) => "This computer's keystore protects its data folder.\n",
+        Some(Protection::Password) => "A password protects its data folder, and is needed at each start.\n",
+        Some(Protection::Revoked) => {
+            "It is REVOKED, and so locked. Nothing on it is lost: the coordinator can restore it with `floodline reinstate`.\n"
+        }
+        None => "",
+    }
+    .into()
 }
 
 fn time(status: &Status) -> String {

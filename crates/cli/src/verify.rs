@@ -1,15 +1,16 @@
 //! `floodline verify`.
 
-use std::path::Path;
-
 use anyhow::{Result, bail};
 use clap::Args;
 use floodline_disk::DiskError;
-use floodline_node::{Folder, FolderError};
+use floodline_node::FolderError;
 use floodline_store::OpenError;
 use serde_json::json;
 
-use crate::output::{Output, count};
+use crate::Global;
+use crate::fleet::KeyFile;
+use crate::output::count;
+use crate::unlocking::open_folder;
 
 #[derive(Args)]
 pub struct Verify {
@@ -21,18 +22,20 @@ pub struct Verify {
     /// For tests that damage a chosen row: write store.db in clear to standard output, with each page in its place
     #[arg(long, hide = true, conflicts_with = "repair")]
     in_clear: bool,
+    #[command(flatten)]
+    key: KeyFile,
 }
 
 impl Verify {
-    pub fn run(self, data: &Path, output: Output) -> Result<()> {
-        let folder = Folder::open(data)?;
+    pub fn run(self, global: &Global) -> Result<()> {
+        let (folder, output) = (open_folder(global, Some(&self.key))?, global.output());
         if self.in_clear {
             return Ok(folder.write_store_in_clear(&mut std::io::stdout().lock())?);
         }
-        crate::desk::load_wording(data)?;
+        crate::desk::load_wording(folder.path())?;
         let check_other_files = || -> Result<()> {
             if self.repair {
-                folder.keep_key_twice(&folder.enrolment()?);
+                folder.keep_key_twice();
             }
             let Err(damage) = folder.check_optional_files() else { return Ok(()) };
             bail!(

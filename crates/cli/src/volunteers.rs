@@ -78,7 +78,10 @@ fn join(global: &Global, code: Code, name: &str, at: Option<String>) -> Result<(
     // Joining uses up one of the code's places, so anything that is wrong with the folder must come out first.
     let path = global.data();
     let volunteer = match Folder::open(&path) {
-        Ok(folder) => Some((folder.enrolment()?, folder)).filter(|(it, _)| it.certificate.sponsor().is_some()),
+        Ok(_) => {
+            let folder = crate::unlocking::open_folder(global, None)?;
+            Some((folder.enrolment()?, folder)).filter(|(it, _)| it.certificate.sponsor().is_some())
+        }
         Err(_) => None,
     };
     let mut config = match &volunteer {
@@ -104,7 +107,7 @@ fn join(global: &Global, code: Code, name: &str, at: Option<String>) -> Result<(
             format!("\nIf broadcasts do not reach the shelter, first list {shelter:?} in `peers` in floodline.toml.");
     }
     if is_new {
-        Folder::create(&path, &enrolment, capacity)?;
+        Folder::create_here(&path, &enrolment, capacity)?;
     }
     let (fleet, device) = (&enrolment.fleet.name, enrolment.certificate.claims.device);
     global.output().show(&json!({"fleet": fleet, "device": device, "data": path}), || {

@@ -120,6 +120,8 @@ pub enum Action {
     Present {
         device: floodline_record::DeviceId,
         release: Release,
+        /// It says that a thief could read its data folder.
+        is_unprotected: bool,
     },
     /// Ends one `Present`.
     Absent(floodline_record::DeviceId),

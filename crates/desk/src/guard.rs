@@ -15,7 +15,7 @@ use crate::state::Desk;
 use crate::visit::{KEY_PREFIX, LOCKED, SEEN, Visit};
 
 /// No script or style but our own files, and no framing: even markup that slipped through could do nothing.
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
+pub const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
                       form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
 
 impl Visit {
@@ -28,9 +28,8 @@ impl Visit {
         if bearer.is_some() {
             return Err(Problem::new(StatusCode::UNAUTHORIZED, say!("problem.wrong_token")));
         }
-        // Browsers name the origin of every POST, and no page can forge it. No GET changes anything.
-        let origin = text(headers, header::ORIGIN).split_once("://").map(|origin| origin.1);
-        if !matches!(*method, Method::GET | Method::HEAD) && origin != Some(text(headers, header::HOST)) {
+        // No GET changes anything.
+        if !matches!(*method, Method::GET | Method::HEAD) && !is_from_own_page(headers) {
             return Err(Problem::new(StatusCode::FORBIDDEN, say!("problem.other_site")));
         }
         // The desk is plain HTTP, so anybody on the camp's Wi-Fi could copy a cookie that crossed it.
@@ -48,8 +47,13 @@ fn text(headers: &HeaderMap, name: header::HeaderName) -> &str {
     headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
 }
 
+/// Browsers name the origin of every POST, and no page can forge it.
+pub fn is_from_own_page(headers: &HeaderMap) -> bool {
+    text(headers, header::ORIGIN).split_once("://").map(|origin| origin.1) == Some(text(headers, header::HOST))
+}
+
 /// Another site can point its own name at this computer, so the name that was used counts as well as the address.
-fn is_local(address: IpAddr, headers: &HeaderMap) -> bool {
+pub fn is_local(address: IpAddr, headers: &HeaderMap) -> bool {
     let host = text(headers, header::HOST).parse::<axum::http::uri::Authority>();
     let is_loopback = |host: &str| {
         host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())

@@ -55,6 +55,15 @@ impl Ruling {
         }
     }
 
+    /// The form whose notice holds this one.
+    pub fn first_form(self) -> Self {
+        match self {
+            Self::Repeated { device, revoked: true, .. } => Self::Revoked(device),
+            Self::Repeated { device, revoked: false, .. } => Self::Lost(device),
+            _ => self,
+        }
+    }
+
     /// The form that this ruling's notice gives it, if that holds a stamp.
     pub fn with(self, stamp: Option<Stamp>) -> Self {
         match (self, stamp) {

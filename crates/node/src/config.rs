@@ -36,6 +36,8 @@ pub struct Config {
     pub thin_links: Vec<ThinLink>,
     /// The folder from which a shelter serves the app and the programs. It must have a `SHA256SUMS`.
     pub releases: Option<PathBuf>,
+    /// Whether this computer's keystore holds the folder's key, if it has one.
+    pub keystore: bool,
 }
 
 /// At this rate a link takes about ten minutes to open, and five to carry a sighting.
@@ -101,6 +103,7 @@ impl Default for Config {
             hold_everything: false,
             thin_links: Vec::new(),
             releases: None,
+            keystore: true,
         }
     }
 }
@@ -116,6 +119,7 @@ impl Config {
             discovery: discovery_port.is_some(),
             discovery_port: discovery_port.unwrap_or(Self::default().discovery_port),
             interfaces: vec!["lo".into(), "lo0".into()],
+            keystore: false,
             ..Self::default()
         }
     }
@@ -172,6 +176,9 @@ capacity = {capacity}
 
 # A folder from which a shelter serves the app and the programs to its camp: see docs/roll-out.md.
 # releases = "/srv/floodline-releases"
+
+# Whether this computer's keystore holds the folder's key, if it has one: see docs/encryption.md.
+# keystore = true
 "#
     )
 }

@@ -13,6 +13,7 @@ use crate::group_commit::GroupCommit;
 use crate::handle::{AfterSync, Answer, Errand};
 use crate::last_heard::LastHeard;
 use crate::recovery::StoreFolder;
+use crate::revocation::RevocationWatch;
 use crate::unsaved::{Unsaved, restore_notices};
 use crate::{Bell, Changes, DeskRows, Event, Surroundings};
 
@@ -40,6 +41,7 @@ pub struct Device {
     /// Reads that one replica did not answer, for the next.
     pub carried_over: Vec<Errand>,
     pub unrepaired: Option<Unrepaired>,
+    pub revocation: Option<RevocationWatch>,
     /// The files of the store that was last open, until they are known to be in the folder.
     pub open_files: Option<OpenFiles>,
     pub is_stopping: bool,
@@ -310,6 +312,7 @@ impl Device {
         }
         let actions = replica.poll()?;
         unsaved.keep_notices(&self.folder.path);
+        self.revocation.iter_mut().for_each(|revocation| revocation.follow(replica.disk()));
         self.act(actions, clients);
         self.surroundings.transmit(replica).map(|()| true)
     }
@@ -369,6 +372,7 @@ impl Device {
         if !actions.is_empty() || !clients.work.is_empty() || self.is_stopping {
             replica.disk().commit()?;
         }
+        self.revocation.iter_mut().for_each(|revocation| revocation.follow(replica.disk()));
         self.act(actions, clients);
         self.surroundings.transmit(replica)
     }

@@ -6,16 +6,17 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use floodline_api::Protection;
 use floodline_fleet::{Delegation, Enrolment, SignedMap};
 use floodline_platform::{create_private_folder, make_private, open_or_create, sync_folder};
 use floodline_store::{OpenError, Rescued, Settings, Store, Unreadable};
-use floodline_vault::{FolderKey, Vault};
+use floodline_vault::{FolderKey, Label, Vault};
 use serde::{Deserialize, Serialize};
 
 use crate::key_files::{FLEET, KEY, KeyFile, SPARE_KEY, create_vault, read_fleet, save_vault, seal_fleet, write_fleet};
 use crate::recovery::StoreFolder;
 use crate::stamped::{self, FileError};
-use crate::{Config, config};
+use crate::{Config, Keyring, config};
 
 /// The district map that the device started with, if the fleet had one. A later map is in the store.
 const MAP: &str = "districts";
@@ -36,12 +37,33 @@ pub enum FolderError {
     Taken(PathBuf),
     #[error("the device's key in {} is from another fleet than the fleet file beside it: copy both again", .0.display())]
     Mismatched(PathBuf),
+    #[error("{}", why_locked(*.0))]
+    Locked(Protection),
+    #[error("that does not unlock this device: check the name and the password, or that the key is this fleet's")]
+    NotOpened,
     #[error("{} has a mistake in it: {problem}", path.display())]
     Config { path: PathBuf, problem: String },
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]
     Store(#[from] OpenError),
+}
+
+fn why_locked(protection: Protection) -> &'static str {
+    match protection {
+        Protection::Revoked => {
+            "this device is locked, because it has been revoked. Nothing on it is lost: the coordinator can restore it \
+             with `floodline reinstate`"
+        }
+        Protection::Keystore => {
+            "this device is locked, because this computer's keystore does not give its key. Use the fleet's key, or a \
+             password if it has one: `floodline unlock` starts it, and other commands take --fleet or --unlock-as"
+        }
+        Protection::Password | Protection::Unprotected => {
+            "this device is locked. Give a password of its staff at its desk, or with `floodline unlock NAME`. Commands \
+             that read its folder take --unlock-as NAME, and the fleet's key opens it too"
+        }
+    }
 }
 
 /// Where the device was listening when it last started.
@@ -57,12 +79,21 @@ pub fn store_key(enrolment: &Enrolment) -> floodline_store::Key {
 }
 
 #[derive(Clone, Debug)]
-pub struct Folder(PathBuf);
+pub struct Folder(PathBuf, Keyring);
 
 impl Folder {
+    fn at(path: PathBuf) -> Self {
+        let keyring = Keyring::of(&path);
+        Self(path, keyring)
+    }
+
+    pub fn keyring(&self) -> &Keyring {
+        &self.1
+    }
+
     pub fn open(path: impl Into<PathBuf>) -> Result<Self, FolderError> {
         let path = path.into();
-        if Self::has_key(&path)? { Ok(Self(path)) } else { Err(FolderError::NotEnrolled(path)) }
+        if Self::has_key(&path)? { Ok(Self::at(path)) } else { Err(FolderError::NotEnrolled(path)) }
     }
 
     /// Either copy of the key makes a folder a device's.
@@ -87,12 +118,22 @@ impl Folder {
         for parent in new.into_iter().map(|folder| folder.join("..")) {
             sync_folder(&parent).map_err(FileError::at(&parent))?;
         }
-        Self(path.to_owned()).config()
+        Self::at(path.to_owned()).config()
     }
 
     /// Makes a folder that a device can be started on.
     pub fn create(path: impl Into<PathBuf>, enrolment: &Enrolment, capacity: u64) -> Result<Self, FolderError> {
-        Self::create_with(path.into(), enrolment, capacity, None)
+        Self::create_with(path.into(), enrolment, capacity, None, Vault::unprotected(enrolment))
+    }
+
+    /// As `create`, for a device that will run on this computer. If that has a keystore, no key is ever in the folder.
+    pub fn create_here(path: &Path, enrolment: &Enrolment, capacity: u64) -> Result<Self, FolderError> {
+        let mut vault = Vault::unprotected(enrolment);
+        if Self::prepare(path)?.keystore {
+            // The first start tries again, and says what is wrong.
+            let _ = vault.use_keystore(FolderKey::of(enrolment));
+        }
+        Self::create_with(path.into(), enrolment, capacity, None, vault)
     }
 
     /// As `create`, for a device that was enrolled together with this one. Where the file system allows, the two
@@ -103,7 +144,7 @@ impl Folder {
         enrolment: &Enrolment,
         capacity: u64,
     ) -> Result<Self, FolderError> {
-        Self::create_with(path.into(), enrolment, capacity, Some(self))
+        Self::create_with(path.into(), enrolment, capacity, Some(self), Vault::unprotected(enrolment))
     }
 
     fn create_with(
@@ -111,6 +152,7 @@ impl Folder {
         enrolment: &Enrolment,
         capacity: u64,
         sibling: Option<&Self>,
+        vault: Vault,
     ) -> Result<Self, FolderError> {
         Self::prepare(&path)?;
         if sibling.is_none_or(|sibling| fs::hard_link(sibling.0.join(FLEET), path.join(FLEET)).is_err()) {
@@ -124,26 +166,27 @@ impl Folder {
         if !path.join(CONFIG).try_exists().map_err(FileError::at(&path))? {
             stamped::replace(&path.join(CONFIG), config::template(capacity).as_bytes())?;
         }
-        Self(path.clone()).ensure_token()?;
+        Self::at(path.clone()).ensure_token()?;
         // Last, because it is what makes the folder a device's.
-        create_vault(&path, &Vault::unprotected(enrolment))?;
-        Ok(Self(path))
+        create_vault(&path, &vault)?;
+        Ok(Self::at(path))
     }
 
     pub fn path(&self) -> &Path {
         &self.0
     }
 
+    /// Fails as [`FolderError::Locked`] if the folder needs a password or the fleet's key: see [`Keyring::unlock`].
     pub fn enrolment(&self) -> Result<Enrolment, FolderError> {
-        let mismatched = || FolderError::Mismatched(self.0.clone());
         let (certificate, secret, password) = match KeyFile::read_either(&self.0)? {
             KeyFile::Clear(key) => (key.0, key.1, None),
             KeyFile::Vault(vault) => {
-                let contents = vault.own_key().and_then(|key| vault.open(key)).ok_or_else(mismatched)?;
+                let contents = self.1.open(vault)?;
                 (contents.certificate, contents.secret, Some(contents.fleet_password))
             }
         };
-        let mut fleet = read_fleet(&self.0.join(FLEET), password.as_ref())?.ok_or_else(mismatched)?;
+        let fleet = read_fleet(&self.0.join(FLEET), password.as_ref())?;
+        let mut fleet = fleet.ok_or_else(|| FolderError::Mismatched(self.0.clone()))?;
         if !certificate.is_issued_by(&fleet.root) {
             return Err(FolderError::Mismatched(self.0.clone()));
         }
@@ -156,7 +199,11 @@ impl Folder {
                 None
             }
         };
-        Ok(Enrolment { fleet: Arc::new(fleet), certificate, secret })
+        let enrolment = Enrolment { fleet: Arc::new(fleet), certificate, secret };
+        if password.is_none() {
+            self.1.adopt(&enrolment);
+        }
+        Ok(enrolment)
     }
 
     /// Unlike `enrolment`, it does not read the whole fleet's certificates.
@@ -169,14 +216,19 @@ impl Folder {
 
     /// Writes whichever copy of the device's key is missing, damaged or unreadable, and seals the files that an earlier
     /// release left in clear. The fleet file is last, since only a sealed key has its password.
-    pub fn keep_key_twice(&self, enrolment: &Enrolment) {
-        let vault = KeyFile::read_either(&self.0).map(|file| match file {
-            KeyFile::Clear(_) => Vault::unprotected(enrolment),
-            KeyFile::Vault(vault) => vault,
-        });
-        if let Err(error) = vault.and_then(|vault| save_vault(&self.0, &vault)).and_then(|()| seal_fleet(&self.0)) {
+    pub fn keep_key_twice(&self) {
+        if let Err(error) = self.1.save().and_then(|()| Ok(seal_fleet(&self.0)?)) {
             tracing::warn!(%error, "there may be only one sound copy of the device's key");
         }
+    }
+
+    /// For a folder that is locked. A kill may have left the spare key as it was before the folder was protected.
+    pub(crate) fn prepare_to_wait(&self) -> Result<Label, FolderError> {
+        let KeyFile::Vault(vault) = KeyFile::read_either(&self.0)? else { return Err(FolderError::NotOpened) };
+        if let Err(error) = save_vault(&self.0, &vault) {
+            tracing::warn!(%error, "the two copies of the device's key may differ");
+        }
+        Ok(vault.label)
     }
 
     /// Gives a folder that has no settings yet the usual ones, with one fixed address. Returns whether it had none.
@@ -279,6 +331,14 @@ impl Folder {
     /// The store of a device that is not running.
     pub fn store(&self) -> Result<Store, FolderError> {
         Ok(Store::open(&self.0, self.store_folder()?.settings)?)
+    }
+
+    /// Encrypts a store that an earlier release left in clear, as a start would.
+    pub fn encrypt_store(&self) -> Result<(), FolderError> {
+        if floodline_store::exists(&self.0)? {
+            self.store_folder()?.open()?;
+        }
+        Ok(())
     }
 
     /// The store's `store.db` in clear, with each page in its place, for tools and tests that look inside it.

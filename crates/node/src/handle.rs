@@ -23,6 +23,8 @@ pub enum Unavailable {
     Disk(#[from] DiskError),
     #[error("the device has stopped: start it again")]
     Stopped,
+    #[error("{}", crate::FolderError::Locked(floodline_api::Protection::Revoked))]
+    Revoked,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +58,7 @@ pub struct Handle {
     pub(crate) bell: Bell,
     pub(crate) time: SharedTime,
     pub(crate) enrolment: Arc<Enrolment>,
+    pub(crate) keyring: crate::Keyring,
     pub(crate) token: Arc<str>,
     pub(crate) reception: Arc<Reception>,
     pub(crate) last_heard: LastHeard,
@@ -78,6 +81,9 @@ impl Handle {
         session: Option<Session>,
         number: Option<u64>,
     ) -> Result<Response, Unavailable> {
+        if request != Request::Status {
+            self.check_not_revoked()?;
+        }
         if let Request::Search(search) = &request
             && let Some(work) = self.search_ahead.work_for(search)
         {
@@ -87,10 +93,22 @@ impl Handle {
         let (answer, answered) = oneshot::channel();
         self.send(Errand::Request(Box::new(request), session, answer, number)).await?;
         let mut response = answered.await.unwrap_or(Err(Unavailable::Stopped))?;
-        if let Ok(Reply::Status(status)) = &mut response.result {
-            status.failed_links.extend(self.reachability.failed_links(tokio::time::Instant::now()));
+        match &mut response.result {
+            Ok(Reply::Status(status)) => {
+                status.failed_links.extend(self.reachability.failed_links(tokio::time::Instant::now()));
+                status.protection = self.keyring.protection().filter(|_| number.is_none());
+            }
+            Ok(Reply::Overview(overview)) if number.is_none() => {
+                let known = self.devices().await?.into_iter().filter(|known| known.is_unprotected);
+                overview.unprotected = known.map(|known| known.enrolled.name).collect();
+            }
+            _ => {}
         }
         Ok(response)
+    }
+
+    fn check_not_revoked(&self) -> Result<(), Unavailable> {
+        if self.keyring.is_revoked() { Err(Unavailable::Revoked) } else { Ok(()) }
     }
 
     /// A subscriber that falls behind is told that it has lagged, which it should take as [`Event::News`].
@@ -109,6 +127,7 @@ impl Handle {
         &self,
         work: impl FnOnce(&mut DeskRows) -> T + Send + 'static,
     ) -> Result<T, Unavailable> {
+        self.check_not_revoked()?;
         self.with_replica(|replica| work(&mut DeskRows(replica.disk()))).await
     }
 
@@ -168,7 +187,7 @@ impl Handle {
 
     /// Whether this is the token in the data folder. The time taken says nothing of how near it was.
     pub fn is_token(&self, candidate: &str) -> bool {
-        blake3::hash(candidate.as_bytes()) == blake3::hash(self.token.as_bytes())
+        crate::http::is_token(&self.token, candidate)
     }
 
     /// Completes when the device has stopped, whether it was asked to or not.

@@ -65,15 +65,8 @@ pub fn save_vault(folder: &Path, vault: &Vault) -> Result<(), FileError> {
     Ok(())
 }
 
-/// Refuses a file that has another name too, since that may be in another folder.
-fn open_sole(path: &Path) -> io::Result<fs::File> {
-    let file = fs::File::options().write(true).open(path)?;
-    let is_sole = path.symlink_metadata()?.is_file() && floodline_platform::link_count(&file)? == 1;
-    if is_sole { Ok(file) } else { Err(io::ErrorKind::TooManyLinks.into()) }
-}
-
 fn write_over(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let (mut file, mut padded) = (open_sole(path)?, bytes.to_vec());
+    let (mut file, mut padded) = (stamped::open_sole(path)?, bytes.to_vec());
     padded.resize(bytes.len().max(file.metadata()?.len() as usize), 0);
     file.write_all(&padded)?;
     file.sync_all()?;
@@ -100,8 +93,5 @@ pub fn write_fleet(path: &Path, fleet: &Fleet) -> Result<(), FileError> {
 pub fn seal_fleet(folder: &Path) -> Result<(), FileError> {
     let path = folder.join(FLEET);
     let Some(fleet) = read_fleet(&path, None)? else { return Ok(()) };
-    let old = open_sole(&path);
-    write_fleet(&path, &fleet)?;
-    let _ = old.and_then(|mut old| old.write_all(&vec![0; old.metadata()?.len() as usize]).and(old.sync_all()));
-    Ok(())
+    stamped::erasing_the_old(&path, || write_fleet(&path, &fleet))
 }

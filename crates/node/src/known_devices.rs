@@ -19,6 +19,9 @@ pub struct KnownDevice {
     /// Seconds since it was in range or, at a shelter, since its latest write that has arrived.
     pub last_heard_s: Option<u64>,
     pub in_range: bool,
+    /// When it last linked to this device, it said that a thief could read its data folder.
+    #[serde(default, rename = "unprotected")]
+    pub is_unprotected: bool,
 }
 
 impl KnownDevice {
@@ -86,7 +89,11 @@ impl Handle {
             let release = if is_me { Some(Release::own()) } else { note.and_then(|note| note.release) };
             let silence = note.map(|note| now.0.saturating_sub(note.at.0).max(0) as u64);
             let (version, last_heard_s) = (release.map(|it| it.to_string()), if in_range { Some(0) } else { silence });
-            KnownDevice { enrolled, version, last_heard_s, in_range }
+            let is_unprotected = match is_me {
+                true => self.keyring.protection() == Some(floodline_api::Protection::Unprotected),
+                false => note.is_some_and(|note| note.is_unprotected),
+            };
+            KnownDevice { enrolled, version, last_heard_s, in_range, is_unprotected }
         };
         Ok(all.into_iter().map(describe).collect())
     }

@@ -26,6 +26,7 @@ const DEAD_LINKS_CLOSE_WITHIN_S: i64 = 120;
 pub struct Note {
     pub at: Timestamp,
     pub release: Option<Release>,
+    pub is_unprotected: bool,
     /// How many links and beacons show that it is in range now.
     presences: u32,
     is_unsaved: bool,
@@ -75,8 +76,12 @@ impl LastHeard {
             return;
         }
         rows.scan(ROWS, |key, value| {
-            if let (Ok(number), Ok((at, release))) = (key[ROWS.len()..].try_into(), postcard::from_bytes(value)) {
-                notes.entry(DeviceId(u32::from_be_bytes(number))).or_insert(Note { at, release, ..Note::default() });
+            if let (Ok(number), Ok(((at, release), rest))) =
+                (key[ROWS.len()..].try_into(), postcard::take_from_bytes(value))
+            {
+                // Earlier releases wrote nothing after the release.
+                let note = Note { at, release, is_unprotected: rest == [1], ..Note::default() };
+                notes.entry(DeviceId(u32::from_be_bytes(number))).or_insert(note);
             }
             true
         });
@@ -91,10 +96,11 @@ impl LastHeard {
 
     pub fn note(&self, action: &Action, now: Timestamp) {
         match *action {
-            Action::Present { device, release } => {
+            Action::Present { device, release, is_unprotected } => {
                 let mut state = self.state();
                 let note = state.notes.entry(device).or_default();
-                *note = Note { at: now, release: Some(release), presences: note.presences + 1, is_unsaved: true };
+                let presences = note.presences + 1;
+                *note = Note { at: now, release: Some(release), is_unprotected, presences, is_unsaved: true };
             }
             Action::Absent(device) => {
                 let mut state = self.state();
@@ -129,7 +135,8 @@ impl LastHeard {
             if note.is_in_range() {
                 note.at = now;
             }
-            let value = postcard::to_stdvec(&(note.at, note.release)).expect("a note always encodes");
+            let value =
+                postcard::to_stdvec(&(note.at, note.release, note.is_unprotected)).expect("a note always encodes");
             note.is_unsaved = rows.put(&[ROWS, &device.0.to_be_bytes()].concat(), &value).is_err();
         }
     }
@@ -178,7 +185,7 @@ mod tests {
         let (heard, mut disk) = (shelter(), MemoryDisk::new(1 << 20));
         let rows = &mut DeskRows::on(&mut disk);
         for _link in 0..2 {
-            heard.note(&Action::Present { device: PHONE, release: RELEASE }, Timestamp(0));
+            heard.note(&Action::Present { device: PHONE, release: RELEASE, is_unprotected: false }, Timestamp(0));
         }
         heard.note(&Action::Absent(PHONE), Timestamp(5));
         assert!(heard.of(PHONE).unwrap().is_in_range());
@@ -196,7 +203,7 @@ mod tests {
             [(&night[..], 40, 40), (&night, 9000, 30), (&morning[..3], 9010, 30), (&morning, 9200, 9200)]
         {
             let heard = shelter();
-            heard.note(&Action::Present { device: PHONE, release: RELEASE }, Timestamp(0));
+            heard.note(&Action::Present { device: PHONE, release: RELEASE, is_unprotected: false }, Timestamp(0));
             checks.iter().for_each(|&at| heard.state().note_awake(Timestamp(at)));
             heard.note(&Action::Absent(PHONE), Timestamp(closed));
             assert_eq!(heard.of(PHONE).unwrap().at, Timestamp(expected));

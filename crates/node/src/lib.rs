@@ -20,10 +20,12 @@ mod handle;
 mod http;
 mod joining;
 mod key_files;
+mod keyring;
 mod known_devices;
 mod last_heard;
 mod node;
 mod recovery;
+mod revocation;
 pub mod stamped;
 mod surroundings;
 mod time;
@@ -38,11 +40,13 @@ pub use floodline_replica::{
     WIRE_VERSION, unload_in_rounds,
 };
 pub use floodline_store::Syncing;
+pub use floodline_vault::{Credential, FolderKey, Vault};
 pub use folder::{Addresses, Folder, FolderError, store_key};
 pub use handle::{Event, Handle, Unavailable};
 pub use http::{bearer_token, openapi};
 pub use joining::{Code, Invitation, InviteError, JoinError, OpenInvitation, join, rejoin};
 pub use key_files::{read_fleet, write_fleet};
+pub use keyring::Keyring;
 pub use known_devices::{DeviceFilter, KnownDevice};
 pub use node::{Node, Setup, StartError};
 pub use surroundings::{Bell, Surroundings};

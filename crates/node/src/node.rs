@@ -21,6 +21,7 @@ use crate::handle::Errand;
 use crate::joining::Reception;
 use crate::last_heard::LastHeard;
 use crate::recovery::StoreFolder;
+use crate::revocation::RevocationWatch;
 use crate::{Addresses, Bell, Config, Folder, FolderError, Handle, Surroundings, http};
 
 /// How far a subscriber may fall behind before it is told that it has lagged.
@@ -67,7 +68,10 @@ pub struct Setup {
     pub syncing: Syncing,
     /// Off for an app that uses only its [`Handle`].
     pub serves_http: bool,
+    /// Off for the lab, whose thieves run programs that do not lock themselves.
+    pub locks_when_revoked: bool,
     pages: Option<Pages>,
+    locked_pages: Router,
     surroundings: Option<MakeSurroundings>,
 }
 
@@ -79,7 +83,9 @@ impl Setup {
             options: Options::default(),
             syncing: Syncing::Real,
             serves_http: true,
+            locks_when_revoked: true,
             pages: None,
+            locked_pages: Router::new(),
             surroundings: None,
         })
     }
@@ -87,6 +93,11 @@ impl Setup {
     /// Serves these routes beside the API, without its token. `pages` may spawn tokio tasks.
     pub fn with_pages(self, pages: impl FnOnce(Handle) -> Router + 'static) -> Self {
         Self { pages: Some(Box::new(pages)), ..self }
+    }
+
+    /// Serves these in place of every page while the device waits for its key, or knows that it is revoked.
+    pub fn with_locked_pages(self, locked_pages: Router) -> Self {
+        Self { locked_pages, ..self }
     }
 
     /// Takes the place of the real clock and network, which are then never touched. `make` may spawn tokio tasks.
@@ -99,13 +110,20 @@ impl Setup {
         self.config = Config { capacity: self.config.capacity, ..Config::on_loopback(None) };
         self.options.policy = policy;
         self.syncing = Syncing::Simulated;
+        self.locks_when_revoked = false;
         self.with_surroundings(|_| Box::new(Driven::new(socket)))
     }
 
-    /// Blocks while the store is opened, and repaired if need be.
+    /// Blocks while the store is opened, and repaired if need be. If the folder is locked, it first serves HTTP until
+    /// somebody unlocks it. An app that serves no HTTP unlocks the folder's [`crate::Keyring`] beforehand.
     pub fn start(mut self) -> Result<Node, StartError> {
         let (folder, config) = (&self.folder, &self.config);
-        let enrolment = folder.enrolment()?;
+        let (listener, enrolment) = match folder.enrolment() {
+            Err(FolderError::Locked(_)) if self.serves_http => {
+                (Some(http::wait_for_key(folder, config, self.locked_pages.clone())?), folder.enrolment()?)
+            }
+            enrolment => (None, enrolment?),
+        };
         let cap = config.capacity_for(enrolment.certificate.claims.role);
         let settings = Settings { cap, syncing: self.syncing, key: crate::store_key(&enrolment) };
         let store_folder = StoreFolder { path: folder.path().to_owned(), settings, enrolment: enrolment.clone() };
@@ -127,6 +145,11 @@ impl Setup {
         };
         let token = folder.ensure_token()?.into();
         folder.make_private();
+        folder.keyring().use_keystore(config.keystore);
+        let mut revocation = self.locks_when_revoked.then(|| RevocationWatch::new(folder.keyring().clone()));
+        if let Some((revocation, store)) = revocation.as_mut().zip(store.as_ref()) {
+            revocation.follow(store);
+        }
 
         let cores = cores_for(enrolment.certificate.claims.role);
         let sockets = Sockets::start(cores).map_err(StartError::Thread)?;
@@ -139,6 +162,7 @@ impl Setup {
             changes: broadcast::Sender::new(MAX_EVENTS),
             bell: bell.clone(),
             enrolment: Arc::new(enrolment.clone()),
+            keyring: folder.keyring().clone(),
             token,
             time: Default::default(),
             last_heard: LastHeard::new(&enrolment.certificate.claims),
@@ -156,14 +180,15 @@ impl Setup {
                 let field = Field::start(config, &handle)?;
                 addresses.links = Some(field.address());
                 self.options.workers = field.workers.clone();
+                self.options.is_unprotected = folder.keyring().is_unprotected();
                 Box::new(field)
             }
         };
         if self.serves_http {
             let pages = self.pages.map(|pages| pages(handle.clone())).unwrap_or_default();
-            addresses.api = Some(http::serve(config, handle.clone(), pages)?);
+            addresses.api = Some(http::serve(config, listener, handle.clone(), [pages, self.locked_pages])?);
         }
-        folder.keep_key_twice(&enrolment);
+        folder.keep_key_twice();
         // A full drive must not keep a device from answering searches.
         if let Err(error) = folder.note_addresses(addresses) {
             tracing::warn!(%error, "commands will look for this device at `api` in floodline.toml");
@@ -181,6 +206,7 @@ impl Setup {
             last_heard: handle.last_heard.clone(),
             carried_over: Vec::new(),
             unrepaired,
+            revocation,
             open_files: None,
             is_stopping: false,
         };

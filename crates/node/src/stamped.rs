@@ -85,3 +85,18 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
     };
     attempt().map_err(FileError::at(path))
 }
+
+/// Refuses a file that has another name too, since that may be in another folder.
+pub(crate) fn open_sole(path: &Path) -> io::Result<fs::File> {
+    let file = fs::File::options().write(true).open(path)?;
+    let is_sole = path.symlink_metadata()?.is_file() && floodline_platform::link_count(&file)? == 1;
+    if is_sole { Ok(file) } else { Err(io::ErrorKind::TooManyLinks.into()) }
+}
+
+/// Once `replace` has put a new file at `path`, writes zeros over the old one, so that free space does not keep its secrets.
+pub fn erasing_the_old<E>(path: &Path, replace: impl FnOnce() -> Result<(), E>) -> Result<(), E> {
+    let old = open_sole(path);
+    replace()?;
+    let _ = old.and_then(|mut old| old.write_all(&vec![0; old.metadata()?.len() as usize]).and(old.sync_all()));
+    Ok(())
+}

@@ -10,6 +10,7 @@ use std::path::Path;
 mod boot_clock;
 mod deadline;
 mod interfaces;
+mod keystore;
 #[cfg(any(target_os = "linux", target_os = "android"))]
 mod linux;
 #[cfg_attr(unix, path = "unix/mod.rs")]
@@ -22,6 +23,7 @@ mod threads;
 pub use boot_clock::boot_clock;
 pub use deadline::DeadlineTimer;
 pub use interfaces::{Interface, interfaces, send_to};
+pub use keystore::Keystore;
 pub use system::files::{
     file_id, link_count, open_file_id, open_folder_lock, read_at, read_exact_at, sync_folder, write_all_at,
 };

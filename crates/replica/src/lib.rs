@@ -73,6 +73,7 @@ use crate::log::indexed::{Growth, IndexedLog};
 use crate::log::write_proofs::Pasts;
 use crate::member::{Cache, Outbox, Outdated, PendingReleases, Recovery, Rescue, Spares};
 use crate::membership::Membership;
+pub use crate::membership::own_revocation::knows_itself_revoked;
 pub use crate::membership::rulings::{Enrolled, Readers, is_key_of_a_ruling};
 pub use crate::membership::undoing::{Undoing, Undone};
 pub use crate::options::{Options, Policy};
@@ -130,6 +131,7 @@ pub struct Replica {
     policy: Policy,
     is_read_only: bool,
     holds_everything: bool,
+    is_unprotected: std::sync::Arc<std::sync::atomic::AtomicBool>,
 
     cx: Context,
     /// The running time, and the host's steady clock, at this start.
@@ -252,6 +254,7 @@ impl Replica {
             log_reset: LogReset::open(&*disk),
             policy: options.policy,
             is_read_only: options.is_read_only,
+            is_unprotected: options.is_unprotected,
             holds_everything: options.holds_everything && me.role == floodline_fleet::Role::Shelter,
             started,
             host_started: now.steady,

@@ -2,17 +2,24 @@
 //!
 //! One [`FolderKey`] encrypts all that a device keeps. It is the Diffie-Hellman secret of the device's key and the fleet's
 //! root key, so the coordinator can always work it out. The device's key is itself sealed under it, in a [`Vault`],
-//! beside the *slots* from which the device gets it back.
+//! beside the *slots* from which the device gets it back: one for the platform's keystore, and one for each password.
 
+mod password;
 mod sealed;
 
-use floodline_fleet::{Certificate, Enrolment, PublicKey, Role, SecretKey};
-use floodline_record::DeviceId;
+use std::io;
+
+use floodline_api::{DeviceId, Protection};
+use floodline_fleet::{Authority, Certificate, Enrolment, Role, SecretKey};
+use floodline_platform::Keystore;
 use serde::{Deserialize, Serialize};
 
+pub use password::Stretching;
 pub use sealed::Sealed;
 
 const CONTENTS: &str = "floodline 1 vault contents";
+const SLOT: &str = "floodline 1 vault slot";
+const SHELF: &str = "floodline 1 vault shelf";
 
 fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
@@ -36,12 +43,35 @@ impl FolderKey {
     pub fn for_store(self) -> [u8; 32] {
         blake3::derive_key("floodline 1 store key", &self.0)
     }
+
+    /// Marks a person's slot, without showing their name.
+    fn tag(self, name: &str) -> [u8; 32] {
+        *blake3::keyed_hash(&blake3::derive_key("floodline 1 slot tag", &self.0), folded(name).as_bytes()).as_bytes()
+    }
+}
+
+/// Staff's names are the same in any case.
+fn folded(name: &str) -> String {
+    name.trim().to_lowercase()
+}
+
+/// What opens a vault.
+#[derive(Clone, Copy)]
+pub enum Credential<'a> {
+    /// What the device can get with nobody's help: its keystore's key, or that of an unprotected folder.
+    Own,
+    Password {
+        name: &'a str,
+        password: &'a str,
+    },
+    Fleet(&'a Authority),
+    /// A key that another process has worked out from one of those.
+    Key(FolderKey),
 }
 
 /// What a locked folder says of its device. It has no name, since a volunteer's device is named after them.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
-    pub root: PublicKey,
     pub device: DeviceId,
     pub role: Role,
     link_key: [u8; 32],
@@ -55,18 +85,30 @@ pub struct Contents {
     pub fleet_password: [u8; 32],
 }
 
-/// One way to the folder's key.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-enum Slot {
-    /// The device is unprotected: whoever has this file can read its folder.
-    Open(FolderKey),
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Slots {
+    /// What the keystore takes to give its key back, and the folder's key under that.
+    keystore: Option<(Vec<u8>, Sealed)>,
+    /// Each person's tag, and the folder's key under their name and password.
+    passwords: Vec<([u8; 32], Sealed)>,
 }
 
-/// The contents of `device.key`.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+enum Access {
+    /// Whoever has this file can read the folder.
+    Unprotected(FolderKey),
+    /// There is at least one slot.
+    Protected(Slots),
+    /// The slots are sealed under the key that they hold, so only the fleet's key can bring them back.
+    Revoked(Sealed),
+}
+
+/// The contents of `device.key`. Each method that takes a [`FolderKey`] must be given this vault's own.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vault {
     pub label: Label,
-    slots: Vec<Slot>,
+    stretching: Stretching,
+    access: Access,
     contents: Sealed,
 }
 
@@ -74,17 +116,195 @@ impl Vault {
     pub fn unprotected(enrolment: &Enrolment) -> Self {
         let (key, Enrolment { fleet, certificate, secret }) = (FolderKey::of(enrolment), enrolment.clone());
         let claims = &certificate.claims;
-        let label = Label { root: fleet.root, device: claims.device, role: claims.role, link_key: claims.link_key };
-        let contents = Contents { certificate, secret, fleet_password: fleet.password };
-        Self { label, slots: vec![Slot::Open(key)], contents: Sealed::new(CONTENTS, &key.0, &contents) }
+        let label = Label { device: claims.device, role: claims.role, link_key: claims.link_key };
+        let stretching =
+            if label.role == Role::Handheld { Stretching::for_a_handheld() } else { Stretching::for_a_computer() };
+        let contents = Sealed::new(CONTENTS, &key.0, &Contents { certificate, secret, fleet_password: fleet.password });
+        Self { label, stretching, access: Access::Unprotected(key), contents }
     }
 
-    /// The key, if the device can get it with nobody's help.
-    pub fn own_key(&self) -> Option<FolderKey> {
-        self.slots.iter().map(|Slot::Open(key)| *key).next()
+    pub fn protection(&self) -> Protection {
+        match &self.access {
+            Access::Unprotected(_) => Protection::Unprotected,
+            Access::Protected(Slots { keystore: Some(_), .. }) => Protection::Keystore,
+            Access::Protected(_) => Protection::Password,
+            Access::Revoked(_) => Protection::Revoked,
+        }
     }
 
-    pub fn open(&self, key: FolderKey) -> Option<Contents> {
-        self.contents.open(CONTENTS, &key.0)
+    /// Nothing if the credential does not open it.
+    pub fn open(&self, credential: Credential) -> Option<(FolderKey, Contents)> {
+        let key = match (credential, &self.access) {
+            (Credential::Key(key), _) | (Credential::Own, &Access::Unprotected(key)) => key,
+            (Credential::Fleet(authority), _) => FolderKey::from_shared(authority.agree(&self.label.link_key)),
+            (Credential::Own, Access::Protected(slots)) => slots.keystores_key()?,
+            (Credential::Password { name, password }, Access::Protected(slots)) => {
+                let stretched = self.stretch(name, password)?;
+                slots.passwords.iter().find_map(|(_, slot)| slot.open(SLOT, &stretched))?
+            }
+            _ => return None,
+        };
+        Some((key, self.contents.open(CONTENTS, &key.0)?))
+    }
+
+    fn stretch(&self, name: &str, password: &str) -> Option<[u8; 32]> {
+        self.stretching.key(&postcard::to_stdvec(&(folded(name), password)).ok()?)
+    }
+
+    /// A revoked vault stays revoked, and any other is unprotected exactly when it is left with no slot.
+    fn change_slots<T>(&mut self, key: FolderKey, change: impl FnOnce(&mut Slots) -> T) -> T {
+        let mut slots = self.slots(key);
+        let changed = change(&mut slots);
+        if slots != self.slots(key) {
+            self.access = slots.into_access(key, self.protection() == Protection::Revoked);
+        }
+        changed
+    }
+
+    fn slots(&self, key: FolderKey) -> Slots {
+        match &self.access {
+            Access::Unprotected(_) => Slots::default(),
+            Access::Protected(slots) => slots.clone(),
+            Access::Revoked(shelf) => shelf.open(SHELF, &key.0).expect("the key is this vault's"),
+        }
+    }
+
+    /// Puts the key in the care of this computer's keystore, unless that already gives it back. Without a keystore
+    /// nothing changes, so a folder that is opened on another computer still starts by itself on its own.
+    pub fn use_keystore(&mut self, key: FolderKey) -> io::Result<()> {
+        let Some(keystore) = Keystore::find() else { return Ok(()) };
+        self.change_slots(key, |slots| {
+            if slots.keystores_key() != Some(key) {
+                let handle = keystore.keep(random())?;
+                // The key that it gives back is used, and not the one that it was given, in case those differ.
+                let slot = Sealed::new(SLOT, &keystore.give_back(&handle)?, &key);
+                slots.keystore = Some((handle, slot));
+            }
+            Ok(())
+        })
+    }
+
+    pub fn leave_keystore(&mut self, key: FolderKey) {
+        self.change_slots(key, |slots| slots.keystore = None);
+    }
+
+    pub fn has_passwords(&self) -> bool {
+        matches!(&self.access, Access::Protected(slots) if !slots.passwords.is_empty())
+    }
+
+    pub fn has_password_of(&self, key: FolderKey, name: &str) -> bool {
+        self.slots(key).passwords.iter().any(|(tag, _)| *tag == key.tag(name))
+    }
+
+    /// It replaces any earlier password of that person.
+    pub fn set_password(&mut self, key: FolderKey, name: &str, password: &str) {
+        let slot = Sealed::new(SLOT, &self.stretch(name, password).expect("the cost is one of this crate's"), &key);
+        self.change_slots(key, |slots| {
+            slots.passwords.retain(|(tag, _)| *tag != key.tag(name));
+            slots.passwords.push((key.tag(name), slot));
+        });
+    }
+
+    /// Returns false, and changes nothing, if that would leave the folder unprotected.
+    pub fn remove_password(&mut self, key: FolderKey, name: &str) -> bool {
+        self.change_slots(key, |slots| {
+            let is_last =
+                slots.keystore.is_none() && matches!(&slots.passwords[..], [(tag, _)] if *tag == key.tag(name));
+            slots.passwords.retain(|(tag, _)| is_last || *tag != key.tag(name));
+            !is_last
+        })
+    }
+
+    pub fn remove_all_passwords(&mut self, key: FolderKey) {
+        self.change_slots(key, |slots| slots.passwords.clear());
+    }
+
+    /// Once it is no longer revoked, it has just the slots that it had before.
+    pub fn set_revoked(&mut self, key: FolderKey, is_revoked: bool) {
+        if is_revoked != (self.protection() == Protection::Revoked) {
+            self.access = self.slots(key).into_access(key, is_revoked);
+        }
+    }
+}
+
+impl Slots {
+    fn keystores_key(&self) -> Option<FolderKey> {
+        let (handle, slot) = self.keystore.as_ref()?;
+        slot.open(SLOT, &Keystore::find()?.give_back(handle).ok()?)
+    }
+
+    fn into_access(self, key: FolderKey, is_revoked: bool) -> Access {
+        match is_revoked {
+            true => Access::Revoked(Sealed::new(SHELF, &key.0, &self)),
+            false if self == Self::default() => Access::Unprotected(key),
+            false => Access::Protected(self),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Applicant;
+
+    use super::*;
+
+    const AMY: Credential = Credential::Password { name: " amy", password: "a long password" };
+    const BO: Credential = Credential::Password { name: "Bo", password: "another password" };
+
+    fn protected() -> (Authority, FolderKey, Vault) {
+        let mut authority = Authority::found("valley", Default::default(), [2; 32]);
+        let phone = Applicant { name: "Ife Okafor".into(), role: Role::Handheld, camp: None, seed: [1; 32] };
+        let enrolment = authority.enrol([phone]).remove(0);
+        let (key, mut vault) = (FolderKey::of(&enrolment), Vault::unprotected(&enrolment));
+        assert!(opens(&vault, Credential::Own) && shows(&vault, &key.0));
+        vault.set_password(key, "Amy", "a long password");
+        (authority, key, vault)
+    }
+
+    fn opens(vault: &Vault, credential: Credential) -> bool {
+        vault.open(credential).is_some()
+    }
+
+    fn shows(vault: &Vault, secret: &[u8]) -> bool {
+        postcard::to_stdvec(vault).unwrap().windows(secret.len()).any(|window| window == secret)
+    }
+
+    #[test]
+    fn a_protected_vault_opens_only_to_its_passwords_and_its_fleets_key() {
+        let (authority, key, vault) = protected();
+        let stranger = Authority::found("valley", Default::default(), [3; 32]);
+        assert!(opens(&vault, AMY) && opens(&vault, Credential::Fleet(&authority)));
+        let swapped = Credential::Password { name: "Bo", password: "a long password" };
+        for wrong in [Credential::Own, BO, swapped, Credential::Fleet(&stranger), Credential::Key(FolderKey([0; 32]))] {
+            assert!(!opens(&vault, wrong));
+        }
+        for secret in [&key.0[..], &[1; 32], &authority.fleet.password, b"Okafor"] {
+            assert!(!shows(&vault, secret));
+        }
+    }
+
+    #[test]
+    fn a_password_that_is_replaced_or_removed_opens_nothing_but_the_last_one_stays() {
+        let (_, key, mut vault) = protected();
+        assert!(!vault.remove_password(key, "amy") && opens(&vault, AMY));
+        vault.set_password(key, "Bo", "another password");
+        vault.set_password(key, "AMY", "a new password");
+        assert!(!opens(&vault, AMY) && opens(&vault, BO));
+        assert!(vault.remove_password(key, "bo") && !opens(&vault, BO) && vault.has_password_of(key, "Amy"));
+    }
+
+    #[test]
+    fn a_revoked_vault_opens_only_to_the_fleets_key_and_is_restored_as_it_was() {
+        let (authority, key, with_password) = protected();
+        let mut without = with_password.clone();
+        without.remove_all_passwords(key);
+        for before in [with_password, without] {
+            let mut vault = before.clone();
+            vault.set_revoked(key, true);
+            assert!(!opens(&vault, AMY) && !opens(&vault, Credential::Own) && !shows(&vault, &key.0));
+            let (key, _) = vault.open(Credential::Fleet(&authority)).unwrap();
+            vault.set_revoked(key, false);
+            assert!(vault == before);
+        }
     }
 }

@@ -17,7 +17,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use floodline_client::Client;
 use floodline_fleet::Certificate;
-use floodline_node::{Enrolled, Folder};
+use floodline_node::Enrolled;
 
 use self::boxes::Boxes;
 pub use self::from_desk::DeskDrives;
@@ -28,7 +28,11 @@ use crate::fleet::KeyFile;
 #[derive(Subcommand)]
 pub enum Command {
     /// Add to the drive whatever this device has and the drive does not
-    Fill { drive: PathBuf },
+    Fill {
+        drive: PathBuf,
+        #[command(flatten)]
+        key: KeyFile,
+    },
     /// Take from the drive whatever this device does not have
     ///
     /// The fleet's key is needed only for a drive that was filled after a revocation, by a device that had not heard
@@ -47,8 +51,8 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, global: &Global) -> Result<()> {
-        let (Self::Fill { drive } | Self::Take { drive, .. }) = &self;
-        let enrolment = Folder::open(global.data())?.enrolment()?;
+        let (Self::Fill { drive, key } | Self::Take { drive, key, .. }) = &self;
+        let enrolment = crate::unlocking::open_folder(global, Some(key))?.enrolment()?;
         let me = enrolment.certificate.clone();
         let mut boxes = Boxes::on(drive, enrolment, matches!(self, Self::Fill { .. }))?;
         let device = Connection::open(global)?.client;

@@ -10,6 +10,7 @@ mod enrolment;
 mod full_drives;
 mod keys;
 mod links;
+mod locks;
 #[path = "../../../lab/tests/desk/ports.rs"]
 mod ports;
 mod records;

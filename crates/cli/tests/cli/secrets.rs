@@ -9,6 +9,7 @@ use crate::site::Site;
 pub struct Secrets {
     folder: PathBuf,
     markers: Vec<Vec<u8>>,
+    folder_key: [u8; 32],
 }
 
 impl Secrets {
@@ -18,8 +19,15 @@ impl Secrets {
         let enrolment = folder.enrolment().unwrap();
         markers.extend(words.iter().flat_map(|word| [word.to_string(), word.to_lowercase()]).map(String::into_bytes));
         markers.extend([enrolment.fleet.password, floodline_node::store_key(&enrolment).0].map(Vec::from));
+        let folder_key = serde_json::from_value(serde_json::json!(floodline_node::FolderKey::of(&enrolment))).unwrap();
         markers.push(<[u8; 32]>::from(enrolment.secret).into());
-        Self { folder: folder.path().into(), markers }
+        Self { folder: folder.path().into(), markers, folder_key }
+    }
+
+    /// An unprotected folder has that in it.
+    pub fn and_its_folder_key(mut self) -> Self {
+        self.markers.push(self.folder_key.into());
+        self
     }
 
     /// The names of the files that have any.
@@ -36,8 +44,8 @@ impl Secrets {
     }
 }
 
-const WORDS: [&str; 4] = ["Zenobia", "Quillfeather", "Tuberculosis", "Safehouse"];
-const SIGHTING: &str = "sighting 'Zenobia Quillfeather' --place Safehouse --set illness=Tuberculosis";
+pub const WORDS: [&str; 4] = ["Zenobia", "Quillfeather", "Tuberculosis", "Safehouse"];
+pub const SIGHTING: &str = "sighting 'Zenobia Quillfeather' --place Safehouse --set illness=Tuberculosis";
 
 #[test]
 fn no_file_shows_a_report_after_a_kill_a_stop_or_a_repair() {

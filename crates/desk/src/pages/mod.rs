@@ -16,6 +16,7 @@ mod frame;
 mod icons;
 mod kiosk;
 mod list;
+mod locked;
 mod marks;
 mod missing;
 mod others;
@@ -48,6 +49,7 @@ use axum::middleware::from_fn;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 
+pub use self::locked::locked_pages;
 use crate::problem::Problem;
 use crate::visit::{shelters_only, staff_only};
 
@@ -119,6 +121,7 @@ pub fn routes() -> Router {
         .route("/status/carry-on", post(status::carry_on))
         .route("/status/accept-marks", post(status::accept_marks))
         .route("/staff", get(staff::page).post(staff::add))
+        .route("/staff/protect", post(staff::protect))
         .route("/staff/remove", post(staff::remove))
         .merge(overview::routes())
         .merge(for_a_shelters_staff)

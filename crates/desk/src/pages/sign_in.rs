@@ -8,11 +8,13 @@ use maud::{Markup, html};
 use super::form::{self, Input, Shape, Typed, hidden};
 use super::frame::Page;
 use crate::problem::{Outcome, Problem};
+use crate::protection;
 use crate::staff::{self, MIN_PASSWORD};
 use crate::visit::{Visit, Visitor};
 
 /// Stands in for a sign-in's token in a browser that has been left to the public.
 const KIOSK: &str = "kiosk";
+pub const PROTECT: &str = "protect";
 const NAME: Input = Input::new("name", Shape::Line).labelled("staff_name").required();
 
 pub fn credentials(typed: &Typed, is_new: bool) -> Markup {
@@ -65,6 +67,12 @@ async fn sign_in_page(visit: &Visit, typed: &Typed) -> Outcome<Page> {
                 } @else {
                     @if is_first { p { (say!("staff.first")) } }
                     (credentials(typed, is_first))
+                    @if is_first && protection::is_unprotected(&visit.desk) {
+                        label.check {
+                            input type="checkbox" name=(PROTECT) value="yes" checked;
+                            span { span.label { (say!("protection.offer")) } span.hint { (say!("protection.offer_means")) } }
+                        }
+                    }
                     button.primary { (say!("staff.enter")) }
                 }
             }))
@@ -90,10 +98,12 @@ pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
         desk.wrong_passwords.take(visit.address)?;
         if may_make_first_account(&visit).await? {
             staff::add(&desk.hashing, device, name, password(&typed)).await?;
+            protection::set_password(desk, name, password(&typed), typed.get(PROTECT) == "yes").await?;
         }
-        staff::sign_in(&desk.hashing, device, name, password(&typed))
-            .await
-            .inspect(|_| desk.wrong_passwords.give_back(visit.address))
+        let token = staff::sign_in(&desk.hashing, device, name, password(&typed)).await?;
+        desk.wrong_passwords.give_back(visit.address);
+        protection::note_sign_in(desk, name, password(&typed)).await;
+        Ok(token)
     };
     let token = match sign_in.await {
         Ok(token) => token,

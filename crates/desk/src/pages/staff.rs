@@ -6,10 +6,10 @@ use maud::{Markup, html};
 
 use super::form::{self, Typed};
 use super::frame::Page;
-use super::sign_in::{credentials, password};
+use super::sign_in::{PROTECT, credentials, password};
 use crate::problem::{Outcome, Problem};
-use crate::staff;
 use crate::visit::{Visit, Visitor};
+use crate::{protection, staff};
 
 const OWN_PASSWORD: &str = "own_password";
 
@@ -20,6 +20,16 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         h1 { (say!("section.staff")) }
         p.lead { (say!("staff.lead")) }
         div.columns.even {
+            @if protection::is_unprotected(&visit.desk) && visit.token.is_some() {
+                section.card.sheet {
+                    h2 { (say!("protection.title")) }
+                    (form::action("/staff/protect", html! {
+                        p { (say!("protection.unprotected")) " " (say!("protection.offer_means")) }
+                        (own_password(&visit))
+                        button.primary { (say!("protection.offer")) }
+                    }))
+                }
+            }
             section.card.sheet {
                 h2 { (say!("staff.add_title")) }
                 (form::post("/staff", typed, html! {
@@ -80,11 +90,25 @@ pub async fn add(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome
         return Err(Problem::invalid(say!("staff.name_taken", name = name)));
     }
     staff::add(&visit.desk.hashing, &visit.device, typed.get("name"), password(&typed)).await?;
+    protection::set_password(&visit.desk, typed.get("name"), password(&typed), typed.get(PROTECT) == "yes").await?;
+    Ok(Redirect::to("/staff"))
+}
+
+pub async fn protect(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
+    let (Some(_), Some(name), Some(own_password)) = (&visit.token, &visit.staff, typed.0.get(OWN_PASSWORD)) else {
+        return Err(Problem::invalid(say!("staff.wrong")));
+    };
+    check_own_password(&visit, &typed).await?;
+    protection::set_password(&visit.desk, name, own_password, true).await?;
     Ok(Redirect::to("/staff"))
 }
 
 pub async fn remove(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
     check_own_password(&visit, &typed).await?;
+    // The only account is never removed, and must keep its way in.
+    if staff::names(&visit.device).await?.len() > 1 {
+        protection::remove_password(&visit.desk, typed.get("name")).await?;
+    }
     staff::remove(&visit.device, typed.get("name")).await?;
     Ok(Redirect::to("/staff"))
 }

@@ -32,6 +32,9 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
             p.lead { bdi { (status.name) } " · " (term("role", &status.role)) " · " (term("duty", &status.duty)) }
             @if status.catching_up || status.rolled_back { (held_up(&say!("device.catching_up"), way_on)) }
             (time(status.time))
+            @if crate::protection::is_unprotected(&visit.desk) && !visit.is_demonstration() {
+                p.notice.warning { (icon("warning")) span { (say!("protection.unprotected")) " " a href="/staff" { (say!("protection.title")) } } }
+            }
             @if status.declared_lost { p.notice.warning { (icon("warning")) (say!("device.declared_lost")) } }
             @if status.turned_away_by.is_some() { p.notice.danger { (icon("warning")) (say!("device.turned_away")) } }
             @if status.has_shown_lost { (held_up(&say!("device.has_shown_lost"), "/status/carry-on")) }

@@ -4,6 +4,7 @@ mod connections;
 mod description;
 mod freight;
 mod keys;
+mod locked;
 mod metrics;
 mod reply;
 mod request;
@@ -11,6 +12,7 @@ mod roll;
 mod routes;
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::uri::Authority;
@@ -22,28 +24,52 @@ use axum::{Json, Router};
 use tokio::net::TcpListener;
 
 pub use self::description::openapi;
+pub use self::locked::wait_for_key;
 use self::reply::Problem;
 use crate::{Config, Handle, StartError};
 
 /// Room for the largest write even if every character of it is escaped.
 const MAX_BODY_BYTES: usize = 8 * floodline_record::MAX_WRITE_BYTES;
 
-pub fn serve(config: &Config, handle: Handle, pages: Router) -> Result<SocketAddr, StartError> {
+fn bind(config: &Config) -> Result<(SocketAddr, std::net::TcpListener), StartError> {
     let bind = || {
         let listener = std::net::TcpListener::bind(config.api)?;
         listener.set_nonblocking(true)?;
-        Ok((listener.local_addr()?, TcpListener::from_std(listener)?))
+        Ok((listener.local_addr()?, listener))
     };
-    let (address, listener) = bind().map_err(StartError::listening(config.api, "api"))?;
+    bind().map_err(StartError::listening(config.api, "api"))
+}
 
-    let mut api = Router::new().nest("/v1", routes::v1()).route("/metrics", get(metrics::metrics));
-    api = match config.require_token {
-        true => api.route_layer(from_fn_with_state(handle.clone(), require_token)),
+fn guarded<S: Clone + Send + Sync + 'static>(api: Router<S>, config: &Config, token: Arc<str>) -> Router<S> {
+    match config.require_token {
+        true => api.route_layer(from_fn_with_state(token, require_token)),
         false => api.route_layer(axum::middleware::from_fn(refuse_browsers)),
-    };
+    }
+}
+
+/// `listener` is the one at which the device has waited for its key, if it had to.
+pub fn serve(
+    config: &Config,
+    listener: Option<std::net::TcpListener>,
+    handle: Handle,
+    [pages, locked_pages]: [Router; 2],
+) -> Result<SocketAddr, StartError> {
+    let listener = listener.map_or_else(|| bind(config).map(|(_, listener)| listener), Ok)?;
+    let adopted = listener.local_addr().and_then(|address| Ok((address, TcpListener::from_std(listener)?)));
+    let (address, listener) = adopted.map_err(StartError::listening(config.api, "api"))?;
+
+    let api = Router::new().nest("/v1", routes::v1()).route("/metrics", get(metrics::metrics));
+    let api = guarded(api, config, handle.token.clone());
     let api = api.route("/openapi.json", get(async || Json(openapi()))).layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
-    handle.spawn_vital(connections::accept(listener, api.with_state(handle.clone()).merge(pages)));
+    let gate = locked::Gate { keyring: handle.keyring.clone(), pages: locked_pages };
+    let router = api.with_state(handle.clone()).merge(pages).layer(from_fn_with_state(gate, locked::unless_revoked));
+    handle.spawn_vital(connections::accept(listener, router));
     Ok(address)
+}
+
+/// The time taken says nothing of how near the candidate was.
+pub fn is_token(token: &str, candidate: &str) -> bool {
+    blake3::hash(candidate.as_bytes()) == blake3::hash(token.as_bytes())
 }
 
 /// The token in the value of an `Authorization` header.
@@ -57,9 +83,9 @@ pub fn bearer_token(authorization: &str) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim_start())
 }
 
-async fn require_token(State(handle): State<Handle>, request: Request, next: Next) -> Response {
+async fn require_token(State(token): State<Arc<str>>, request: Request, next: Next) -> Response {
     let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    if header.and_then(bearer_token).is_some_and(|token| handle.is_token(token)) {
+    if header.and_then(bearer_token).is_some_and(|candidate| is_token(&token, candidate)) {
         return next.run(request).await;
     }
     let advice = "send `Authorization: Bearer TOKEN`, with the token in the file `token` in the device's data folder";

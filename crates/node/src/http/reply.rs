@@ -35,7 +35,7 @@ pub struct Problem {
     status: StatusCode,
     /// For programs: `invalid`, `too_large`, `full`, `catching_up`, `not_written_here`, `not_custodied`,
     /// `not_a_shelter`, `not_delegated`, `busy`, `key_reused`, `key_expired`, `unauthorized`, `no_such_route`,
-    /// `disk_full` or `unavailable`. After the last two a write may or may not have been made, and should be sent again
+    /// `locked`, `disk_full` or `unavailable`. After the last two a write may or may not have been made, and should be sent again
     /// with the same key.
     error: &'static str,
     /// For people: what went wrong, and what to do.
@@ -85,6 +85,7 @@ impl From<Unavailable> for Problem {
     fn from(cause: Unavailable) -> Self {
         match cause {
             Unavailable::Disk(DiskError::Full) => Self::new(StatusCode::INSUFFICIENT_STORAGE, "disk_full", cause),
+            Unavailable::Revoked => Self::new(StatusCode::LOCKED, "locked", cause),
             _ => Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", cause),
         }
     }

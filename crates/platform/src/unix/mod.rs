@@ -11,6 +11,7 @@ use socket2::Socket;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 pub mod files;
+pub mod keystore;
 pub mod pinned;
 pub mod private;
 

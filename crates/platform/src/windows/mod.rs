@@ -9,6 +9,7 @@ use tokio::signal::windows::{
 };
 
 pub mod files;
+pub mod keystore;
 pub mod pinned;
 pub mod private;
 

@@ -213,7 +213,7 @@ impl Hearing {
         cx.actions.extend(versions_before.difference(&self.other_versions).map(|&(device, _)| Action::Absent(device)));
         for &(device, version) in self.other_versions.difference(&versions_before) {
             tracing::warn!(device = device.0, "ignored a device in range: {}", Fault::Version(version));
-            cx.actions.push(Action::Present { device, release: Release::OtherWire(version) });
+            cx.actions.push(Action::Present { device, release: Release::OtherWire(version), is_unprotected: false });
         }
         // If there are too many, those in use stay, and repeaters are the first to go.
         beacons.sort_by_key(|(address, beacon)| (!links.is_dialling(*address), beacon.hops));

@@ -104,6 +104,7 @@ impl Replica {
             role: self.me.role.name().into(),
             camp: self.me.camp.map(|camp| self.membership.camp_name(camp)),
             duty: duty.into(),
+            protection: None,
             time: self.time.estimate(),
             catching_up: catching_up || self.withholding().is_rolled_back(),
             rolled_back: self.withholding().withholds_any() || self.past.is_behind(self.log.vector()),

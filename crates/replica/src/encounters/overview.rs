@@ -43,6 +43,7 @@ impl Encounters {
             district: district_name(districts, districts.own()),
             camps: self.camps(sources, now),
             vehicles: self.vehicles(sources.membership, now),
+            unprotected: Vec::new(),
             districts: numbered
                 .map(|(id, it)| DistrictOverview { name: it.name.clone(), report: report(id) })
                 .collect(),

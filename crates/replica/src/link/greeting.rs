@@ -17,6 +17,7 @@ use crate::districts::Affiliation;
 use crate::encounters::Surroundings;
 use crate::gossip::state::{Topic, Versions};
 use crate::link::fault::Fault;
+use crate::membership::own_revocation::Proof;
 use crate::storage::rows::fingerprint;
 use crate::timers::Timer;
 use crate::version::VersionVector;
@@ -74,7 +75,7 @@ impl Replica {
             return Err(Fault::OutOfTurn);
         }
         if self.membership.is_revoked(device) {
-            self.links.turn_away(&mut self.cx, id);
+            self.links.turn_away(&mut self.cx, id, Proof::against(device, &self.membership, &self.gossip));
             return Ok(());
         }
         let same = self.links.iter().filter(|(_, link)| link.certified == Some((device, role)));
@@ -118,7 +119,8 @@ impl Replica {
             free_mb: free_mb.try_into().unwrap_or(u32::MAX),
         };
         self.send(id, Message::Hello(hello));
-        self.send(id, Message::Release(floodline_context::release::own_number()));
+        let is_unprotected = self.is_unprotected.load(std::sync::atomic::Ordering::Relaxed);
+        self.send(id, Message::Release(floodline_context::release::own_number(), is_unprotected));
         if self.links.get(&id).is_some_and(|link| link.is_relayed()) {
             // The peer may know of no repeater, and must acknowledge what this end sends all the same.
             self.send(id, Message::Received(0));

@@ -26,6 +26,7 @@ use crate::index::Match;
 use crate::log::{Base, Cuts, Draft, Entry, Handed, Omitted};
 use crate::log::{forks, write_proofs};
 use crate::member::{Edits, Tail};
+use crate::membership::own_revocation::Proof;
 use crate::storage::eviction::Room;
 use crate::storage::rows::{decode, encode};
 use crate::storage::trailing::Trailing;
@@ -52,15 +53,15 @@ pub(crate) enum Message {
     /// On a link through a repeater: how many of your bytes have come.
     Received(u64),
     /// In place of a hello: you have been revoked, or the shelter that enrolled you has, so nothing will cross this link.
-    TurnedAway,
+    TurnedAway(Proof),
     Handover(Handover),
     Copying(Copying),
     /// My district is no longer the one in my introduction.
     District(Affiliation),
     Encounters(Gossip),
     Routes(Routes),
-    /// After the hello: the major, minor and patch numbers of the sender's program.
-    Release([u16; 3]),
+    /// After the hello: the major, minor and patch numbers of the sender's program, and whether it is unprotected.
+    Release([u16; 3], #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "unless_ended")] bool),
     /// Several receipts, which name the same streams and so compress well together.
     Notices(Vec<Arc<Notice>>),
 }

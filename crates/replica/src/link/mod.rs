@@ -36,6 +36,7 @@ use crate::encounters::Surroundings;
 use crate::gossip::state::{Notice, Versions};
 use crate::link::fault::Fault;
 use crate::link::message::ToHub;
+use crate::membership::own_revocation;
 use crate::storage::rows::encode;
 use crate::thin::Pacer;
 use crate::timers::Timer;
@@ -328,7 +329,15 @@ impl Replica {
         match message {
             _ if self.links.get(&id).is_some_and(|link| link.is_refused) => Ok(()),
             Message::Hello(hello) => self.greet(id, hello),
-            Message::TurnedAway => self.links.take_refusal(&mut *self.cx.disk, id).map(|()| self.hang_up(id)),
+            Message::TurnedAway(proof) if proof.is_within_bounds() => {
+                self.links.take_refusal(&mut *self.cx.disk, id)?;
+                proof.certificates.iter().for_each(|certificate| _ = self.admit(certificate));
+                let shown = proof.rulings(&self.membership);
+                own_revocation::review(&mut *self.cx.disk, self.me.device, &self.membership, &shown);
+                self.hang_up(id);
+                Ok(())
+            }
+            Message::TurnedAway(_) => Err(Fault::Overloaded),
             _ if id != LOCAL && !self.links.get(&id).is_some_and(|link| link.greeted) => Err(Fault::OutOfTurn),
             Message::MembershipVersions(versions) => {
                 self.compare_memberships(id, versions);
@@ -353,8 +362,10 @@ impl Replica {
                 Ok(())
             }
             Message::Pong => Ok(()),
-            Message::Release(number) => {
-                self.cx.actions.extend(self.links.get_mut(&id).and_then(|link| link.take_release(number)));
+            Message::Release(number, is_unprotected) => {
+                self.cx
+                    .actions
+                    .extend(self.links.get_mut(&id).and_then(|link| link.take_release(number, is_unprotected)));
                 Ok(())
             }
             Message::Encounters(gossip) => {
@@ -418,10 +429,12 @@ impl Replica {
                 | SyncMessage::Carried(_)
                 | SyncMessage::Overtaking(_),
             ) => traffic.bodies += bytes,
-            Message::Ping | Message::Pong | Message::Received(_) | Message::TurnedAway => traffic.bookkeeping += bytes,
+            Message::Ping | Message::Pong | Message::Received(_) | Message::TurnedAway(_) => {
+                traffic.bookkeeping += bytes
+            }
             Message::Handover(_) | Message::Copying(Copying::BodyStore { .. }) => traffic.bodies += bytes,
             Message::Copying(_) => traffic.lookups += bytes,
-            Message::District(_) | Message::Release(_) => traffic.handshakes += bytes,
+            Message::District(_) | Message::Release(..) => traffic.handshakes += bytes,
             Message::Routes(_) => traffic.scores += bytes,
             // Its bytes are counted on the link that they make.
             Message::Tunnel(_) => {}

@@ -1,7 +1,8 @@
 //! Telling a device that it is refused, so that its user does not go on saving writes that nobody will take.
 //!
-//! The device is not given the ruling itself. It would then refuse its fellow volunteers, who may be the only others
-//! that still keep copies of its writes. So the word is only shown in its status, and changes nothing that it does.
+//! A volunteer is not given the ruling on its shelter. It would then refuse its fellow volunteers, who may be the only
+//! others that still keep copies of its writes. So the word is only shown in its status, and changes nothing that it does.
+//! A device that is itself revoked is also shown the proof: see [`own_revocation`].
 
 use floodline_disk::{Disk, Table};
 use floodline_record::DeviceId;
@@ -11,6 +12,7 @@ use crate::context::Context;
 use crate::link::Links;
 use crate::link::fault::Fault;
 use crate::membership::Membership;
+use crate::membership::own_revocation::{self, Proof};
 use crate::membership::rulings::Ruling;
 use crate::storage::rows::Rows;
 use crate::timers::Timer;
@@ -35,6 +37,7 @@ pub(super) fn note_accepted(disk: &mut dyn Disk, links: &Links, id: LinkId) {
 
 /// If the device is still refused after this ruling, the next peer that knows so will say it again.
 pub(crate) fn review_refusal(disk: &mut dyn Disk, me: DeviceId, membership: &Membership, ruling: Ruling) {
+    own_revocation::review(disk, me, membership, &[]);
     let Some(by) = turned_away_by(disk) else { return };
     let may_end_it = match ruling {
         Ruling::Readmitted(device, _) => device == me,
@@ -48,10 +51,10 @@ pub(crate) fn review_refusal(disk: &mut dyn Disk, me: DeviceId, membership: &Mem
 
 impl Links {
     /// The peer has proved to be a revoked device.
-    pub(super) fn turn_away(&mut self, cx: &mut Context, id: LinkId) {
+    pub(super) fn turn_away(&mut self, cx: &mut Context, id: LinkId, proof: Proof) {
         tracing::warn!(link = id.0, "dropped a peer: {}", Fault::Revoked);
         self.entry(id).and_modify(|link| link.is_refused = true);
-        self.send(cx, id, Message::TurnedAway);
+        self.send(cx, id, Message::TurnedAway(proof));
         cx.timers.set(Timer::Greeting(id), cx.now + LINGER);
     }
 

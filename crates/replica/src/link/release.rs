@@ -7,10 +7,10 @@ use crate::Action;
 
 impl Link {
     /// The peer has said what it runs. Only the first such message counts, so that each `Present` has one `Absent`.
-    pub(super) fn take_release(&mut self, number: [u16; 3]) -> Option<Action> {
+    pub(super) fn take_release(&mut self, number: [u16; 3], is_unprotected: bool) -> Option<Action> {
         let (device, _) = self.certified?;
         let is_first = !std::mem::replace(&mut self.has_given_release, true);
-        is_first.then_some(Action::Present { device, release: Release::Numbered(number) })
+        is_first.then_some(Action::Present { device, release: Release::Numbered(number), is_unprotected })
     }
 
     /// What to tell the host when this link ends.
@@ -39,7 +39,7 @@ mod tests {
         {
             beacon[0] = wire;
             bed.devices[0].hear(vec![Heard { address: Address(1), beacon: beacon.clone(), is_listed: false }]);
-            let is_announced = |action: &Action| matches!(*action, Action::Present { device, release } if (device, release) == (claims.device, Release::OtherWire(wire)));
+            let is_announced = |action: &Action| matches!(*action, Action::Present { device, release, .. } if (device, release) == (claims.device, Release::OtherWire(wire)));
             assert!(bed.devices[0].poll().unwrap().iter().any(is_announced));
             let Reply::Status(status) = bed.ask(0, Request::Status) else { panic!("that is not a status") };
             let [failed] = &status.failed_links[..] else { panic!("{:?}", status.failed_links) };

@@ -2,6 +2,7 @@
 
 #[cfg(test)]
 mod camp_tests;
+pub(crate) mod own_revocation;
 pub(crate) mod rulings;
 #[cfg(test)]
 mod theft_tests;

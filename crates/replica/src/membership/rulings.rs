@@ -101,9 +101,10 @@ impl Replica {
         }
     }
 
-    /// Those that have not been annulled.
+    /// Those that have not been annulled, with any against this device that a peer has only shown it.
     pub fn rulings(&self) -> Vec<Ruled> {
-        self.membership.verdicts.standing().iter().copied().collect()
+        let own = super::own_revocation::own_revocations(&*self.cx.disk);
+        self.membership.verdicts.standing().union(&own).copied().collect()
     }
 
     pub fn annulled_rulings(&self) -> BTreeSet<Ruled> {

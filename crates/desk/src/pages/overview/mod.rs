@@ -66,6 +66,12 @@ async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let unplaced = overview.camps.iter().filter(|camp| camp.position.is_none()).count();
     let body = html! {
         @if !is_shelter(&visit) { p.notice { (say!("overview.only_at_a_shelter")) } }
+        @if !overview.unprotected.is_empty() && !visit.is_demonstration() {
+            details.notice.warning {
+                summary { (say!("protection.others", n = overview.unprotected.len())) }
+                p { @for (at, name) in overview.unprotected.iter().enumerate() { @if at > 0 { ", " } bdi { (name) } } }
+            }
+        }
         @if unplaced > 0 { p.notice.warning { (say!("overview.unplaced", n = unplaced)) } }
         @for (camp, at) in overview.camps.iter().filter_map(|camp| Some((&camp.name, camp.unconfirmed_position?))) {
             div.notice.warning.partial {

@@ -59,6 +59,7 @@ final class Program {
         command.addAll(Arrays.asList(arguments));
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().put("FLOODLINE_DATA", dataFolder().getPath());
+        builder.environment().put("FLOODLINE_KEYSTORE_KEY", PhoneKey.secret());
         builder.environment().put("HOME", home.getPath());
         builder.environment().put("TMPDIR", temporaryFolder.getPath());
         builder.environment().put("TZ", tzValue(TimeZone.getDefault()));

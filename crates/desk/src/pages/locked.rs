@@ -1,0 +1,88 @@
+//! The one page of a locked device, which has nothing from its store.
+
+use std::net::SocketAddr;
+
+use axum::extract::{ConnectInfo, DefaultBodyLimit, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Redirect, Response};
+use axum::routing::post;
+use axum::{Form, Router};
+use floodline_api::Protection;
+use floodline_node::{Credential, FolderError, Keyring};
+use maud::{DOCTYPE, html};
+
+use super::MAX_PUBLIC_FORM_BYTES;
+use super::form::Typed;
+use super::sign_in::{credentials, password};
+use crate::guard::{POLICY, is_from_own_page, is_local};
+
+type Peer = ConnectInfo<SocketAddr>;
+
+/// For `Setup::with_locked_pages`.
+pub fn locked_pages(keyring: Keyring) -> Router {
+    let pages = Router::new().route("/unlock", post(unlock).fallback(show)).fallback(show).with_state(keyring);
+    pages.layer(DefaultBodyLimit::max(MAX_PUBLIC_FORM_BYTES)).merge(super::assets())
+}
+
+fn page(keyring: &Keyring, is_local: bool, typed: &Typed, problem: Option<String>) -> Response {
+    let title = if keyring.is_revoked() { say!("protection.revoked_title") } else { say!("protection.locked_title") };
+    let markup = html! {
+        (DOCTYPE)
+        html lang=(say!("language")) dir=(say!("direction")) {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { (title) " · " (say!("product")) }
+                link rel="stylesheet" href="/desk.css";
+                link rel="icon" href="/desk.svg";
+            }
+            body.public {
+                header { a.brand href="/" { img src="/desk.svg" alt="" width="32" height="32"; (say!("product")) } }
+                main #main {
+                    @if let Some(problem) = problem { p.notice.danger role="alert" { (problem) } }
+                    h1 { (title) }
+                    div.card.sheet {
+                        @if keyring.is_revoked() {
+                            p { (say!("protection.revoked")) }
+                        } @else if !is_local {
+                            p { (say!("protection.ask_staff")) }
+                        } @else {
+                            form method="post" action="/unlock" autocomplete="off" {
+                                @if keyring.protection() == Some(Protection::Keystore) { p { (say!("protection.keystore_failed")) } }
+                                p { (say!("protection.locked")) }
+                                (credentials(typed, false))
+                                button.primary { (say!("protection.unlock")) }
+                                p.hint { (say!("protection.forgotten")) }
+                            }
+                        }
+                    }
+                }
+            }
+        }
+    };
+    (StatusCode::LOCKED, [(header::CONTENT_SECURITY_POLICY, POLICY), (header::CACHE_CONTROL, "no-store")], markup)
+        .into_response()
+}
+
+async fn show(State(keyring): State<Keyring>, ConnectInfo(peer): Peer, headers: HeaderMap) -> Response {
+    page(&keyring, is_local(peer.ip().to_canonical(), &headers), &Typed::default(), None)
+}
+
+async fn unlock(
+    State(keyring): State<Keyring>,
+    ConnectInfo(peer): Peer,
+    headers: HeaderMap,
+    Form(typed): Form<Typed>,
+) -> Response {
+    if !is_local(peer.ip().to_canonical(), &headers) || !is_from_own_page(&headers) {
+        return page(&keyring, false, &Typed::default(), None);
+    }
+    let (name, password, tried) = (typed.get("name").to_owned(), password(&typed).to_owned(), keyring.clone());
+    let unlock = move || tried.unlock(Credential::Password { name: &name, password: &password });
+    match tokio::task::spawn_blocking(unlock).await.expect("unlocking does not panic") {
+        // The browser sends the same form there, so the password is typed once.
+        Ok(_) => Redirect::temporary("/sign-in").into_response(),
+        Err(FolderError::NotOpened) => page(&keyring, true, &typed, Some(say!("protection.wrong"))),
+        Err(error) => page(&keyring, true, &typed, Some(say!("problem.unavailable", reason = error))),
+    }
+}
