@@ -41,6 +41,7 @@ mod stock;
 mod tally;
 mod tray;
 mod unread;
+mod unscreened;
 mod visit;
 mod watches;
 
@@ -61,6 +62,7 @@ pub use seen::Seen;
 pub use staff::MIN_PASSWORD;
 pub use state::Admission;
 pub use unread::{Cleared, Clearing, Unread, Waiting};
+pub use unscreened::EARLIER;
 pub use words::{BadWording, ENGLISH, translate};
 
 use crate::state::Desk;

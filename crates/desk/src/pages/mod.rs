@@ -41,6 +41,7 @@ mod tray;
 mod unread;
 mod visitors;
 mod waiting;
+mod whereabouts;
 
 use axum::Router;
 use axum::extract::DefaultBodyLimit;

@@ -187,7 +187,9 @@ fn the_public_learns_nothing_and_can_write_only_what_the_forms_ask() {
     assert_eq!(in_tray(&shelter), 0);
     let [sighting] = &records(&shelter, "sighting")[..] else { panic!("one was accepted") };
     let fields = sighting["fields"].as_object().unwrap();
-    assert_eq!(Vec::from_iter(fields.keys()), ["history/0", "name", "place", "seen_at", "status", "told_by"]);
+    let is_a_key = |id: &str| id.parse::<floodline_api::EntryId>().unwrap().is_a_key();
+    let names = fields.keys().map(|it| if it.strip_prefix("same/").is_some_and(is_a_key) { "same/KEY" } else { it });
+    assert_eq!(Vec::from_iter(names), ["history/0", "name", "place", "same/KEY", "seen_at", "status", "told_by"]);
     assert_eq!(fields["status"][0]["value"], "alive");
     let seen: jiff::Timestamp = fields["seen_at"][0]["value"].as_str().unwrap().parse().unwrap();
     let waited = fields["seen_at"][0]["at"].as_i64().unwrap() - seen.as_second();
@@ -307,4 +309,34 @@ fn a_marked_name_inside_another_persons_name_or_place_is_not_shown() {
     assert!(said.contains("Ask at the desk") && !said.contains("Ruiz"), "{said}");
     assert!(!shelter.kiosk("Bo Chen").contains("Ruiz") && !shelter.kiosk("Ana Ruiz").contains("Bo Chen"));
     assert!(shelter.kiosk("Cy Diallo").contains("Tent 15"));
+}
+
+#[test]
+fn a_draft_that_two_desks_accept_before_they_meet_is_one_person() {
+    let (mut north, south) = Laptop::two_camps();
+    for laptop in [&north, &south] {
+        send(laptop, &[("form", "missing"), ("key", "k1"), ("name", "Ana Ruiz"), ("age", "40"), ("contact", "Tent 4")]);
+        laptop.page("/tray").send("/accept", &[]);
+    }
+    north.exchange_with(&south);
+    assert_eq!(records(&north, "person").len(), 2);
+    assert_eq!(north.page("/missing").source.matches("href=\"/records/").count(), 1);
+    assert!(north.kiosk("Ana Ruiz").contains("1 person"));
+    assert_eq!(north.fates()[0], 1);
+}
+
+#[test]
+fn a_draft_with_no_name_that_is_accepted_twice_makes_one_record() {
+    let (mut north, south) = Laptop::two_camps();
+    let accepts = |laptop: &Laptop, key| {
+        send(
+            laptop,
+            &[("form", "sighting"), ("key", key), ("looks", "Red coat"), ("status", "alive"), ("place", "Weir")],
+        );
+        laptop.page("/tray").send("/accept", &[]);
+        records(laptop, "sighting").iter().filter(|it| it["fields"]["told_by"].is_array()).count()
+    };
+    assert_eq!(accepts(&south, "k1"), 1);
+    north.exchange_with(&south);
+    assert_eq!([accepts(&north, "k1"), accepts(&north, "k2")], [1, 2]);
 }

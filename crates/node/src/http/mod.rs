@@ -6,6 +6,7 @@ mod freight;
 mod keys;
 mod locked;
 mod metrics;
+mod photos;
 mod reply;
 mod request;
 mod roll;
