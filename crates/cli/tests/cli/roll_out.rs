@@ -14,7 +14,8 @@ fn names(devices: &Value) -> Vec<&str> {
 fn one_code_admits_its_stated_number_of_phones_and_each_can_be_revoked_alone() {
     let mut site = Site::with(&["desk,shelter,North"]);
     let phones = ["a", "b", "c", "d", "e", "f"];
-    site.tune(&[&["desk"], &phones[..]].concat(), radio());
+    let camp = radio();
+    site.tune(&[&["desk"], &phones[..]].concat(), camp);
     site.run("", "delegate desk");
     site.serve("desk");
     site.refuses("desk", "invite --phones 0", "from 1 to 1000");
@@ -30,12 +31,18 @@ fn one_code_admits_its_stated_number_of_phones_and_each_can_be_revoked_alone() {
     assert_eq!(names(&site.json("desk", "devices --role handheld")), [stolen, honest, never_started]);
 
     site.run("desk", &format!("revoke {stolen} --yes"));
+    // In range it would lock itself before it could write.
+    site.configure(stolen, "discovery = false");
     for (phone, seen) in [(stolen, "Bo Chen"), (honest, "Ana Ruiz")] {
         site.serve(phone);
         site.write(phone, &format!("sighting '{seen}'"));
     }
+    site.signal(stolen, "TERM");
+    site.tune(&[stolen], camp);
+    site.serve(stolen);
     until("the honest phone is heard", || site.finds("desk", "Ana Ruiz"));
     until("the stolen phone is turned away", || site.json(stolen, "status")["turned_away_by"].is_string());
+    assert!(site.json(stolen, "status")["protection"] == "revoked" && !site.finds("desk", "Bo Chen"));
     assert_eq!(names(&site.json("desk", "devices --state revoked")), [stolen]);
 
     let code = site.json("desk", "invite --phones 50")["code"].as_str().unwrap().to_owned();
