@@ -10,10 +10,10 @@ This is [the past that no peer in range remembers](past-that-no-peer-in-range-re
 
 **Why it stays.** Take a second run in which the lost updates were never made or shown. The truncation leaves the same rows, and the neighbours say the same. The device could wait for `floodline carry-on` after every such repair, but would then refuse reads when nothing is lost, which the Running clause forbids. A second copy of what it had shown only moves the limit, since a cut can be at any length.
 
-**A related gap, now fixed.** `Evidence::gather` took a disk with no trace of another device to have shown only its own writes, even if the damage had taken those traces. Such a device showed its own records at once, without others' edits. A lack of traces now counts only if the state or the notices are whole, and otherwise the device waits for a neighbour's whole log. A device that has never met another and loses part of both tables therefore needs `carry-on`. The test is `a_laptop_whose_damage_took_every_trace_of_other_devices_waits_for_a_neighbour`.
+**A related gap, now fixed.** `Evidence::gather` took a disk with no trace of another device to have shown only its own writes, even if the damage had taken those traces. Such a device showed its own records at once, without others' edits. A lack of traces now counts only if the state or the notices are whole, and otherwise the device waits for a neighbour's whole log. A device that has never met another and loses part of both tables therefore needs `carry-on`. If the store's tally of its tables is lost too, a table that still has rows is taken as whole, since a lone laptop would otherwise withhold records that are all intact. The gap remains if such damage spares some rows of those tables and takes every trace. The test is `a_laptop_whose_damage_took_every_trace_of_other_devices_waits_for_a_neighbour`.
 
 **Attempts.** [Two attempts](../attempts/order-after-heavy-damage.md), waiting for `carry-on` and closing that gap, left both stories failing.
 
-**Test.** The story `truncated-phone-writes-without-its-past`, which is cut down from world 1177, passes with that fix and [the one for a device's own lost writes](write-overtakes-its-writers-lost-write.md). Of seeds 1 to 8, two failed before them and none after.
-The open story `truncated-shelter-shows-older-than-its-past` is expected to fail. So is `known_bug_a_device_keeps_its_order_in_worlds_where_damage_erases_its_past`, which has world 895. The sweep of 2,000 worlds waives `Dependencies` in that one.
+**Test.** The open stories `truncated-shelter-shows-older-than-its-past` and `truncated-phone-writes-without-its-past`, which is cut down from world 1177, are expected to fail. The second passes with [the rule for a device's own lost writes](write-overtakes-its-writers-lost-write.md), which was not kept.
+World 895 passes since the gap was closed, and the sweep of 2,000 worlds no longer waives a clause in it.
 Later changes made 1177 pass and 1228 fail. World 1228 shrinks to a truncated shelter and a wiped phone, and has not been traced further. Changes of timing have since made it pass, with no fix, and the sweep no longer excuses it.
