@@ -10,8 +10,7 @@ use clap::Args;
 use floodline_api::DeviceId;
 use floodline_fleet::{Applicant, Certificate, DistrictMap, Enrolment, Fleet, Role, is_good_name};
 use floodline_node::stamped::FileError;
-use floodline_node::{Config, Folder, random};
-use floodline_node::{read_fleet, write_fleet};
+use floodline_node::{Config, FleetFile, Folder, random};
 use floodline_sheets::{Answers, Column, Heading, Need, Row, Sheet, Usage, comparable, normalise};
 use indicatif::ProgressBar;
 use serde_json::json;
@@ -297,14 +296,18 @@ impl<'a> Staging<'a> {
 /// Brings the fleet file up to date in each shelter's folder that is still in `out`. A shelter that knew only of those
 /// enrolled before it would call a write lasting at too few.
 fn tell_earlier_shelters(out: &Path, fleet: &Fleet) {
+    let (clear, sealed) = (FleetFile::Clear(fleet.clone()), std::cell::LazyCell::new(|| FleetFile::sealed(fleet)));
     for shelter in fleet.members.values().filter(|member| member.claims.role == Role::Shelter) {
         let path = out.join(&shelter.claims.name).join("fleet");
         let is_behind = |known: Fleet| {
             let is_known = |member: &Certificate| fleet.members.get(&member.claims.device) == Some(member);
             known.members.len() < fleet.members.len() && known.members.values().all(is_known)
         };
-        if read_fleet(&path, Some(&fleet.password)).is_ok_and(|known| known.is_some_and(is_behind))
-            && let Err(error) = write_fleet(&path, fleet)
+        let Ok(file) = FleetFile::read(&path) else { continue };
+        // The folder may yet be started by the release that made it.
+        let update = if matches!(file, FleetFile::Clear(_)) { &clear } else { &*sealed };
+        if file.open(&fleet.password).is_some_and(is_behind)
+            && let Err(error) = update.write(&path)
         {
             eprintln!("Warning: {error}. {} will hear of the new shelter by radio.", shelter.claims.name);
         }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use floodline_fleet::{Authority, Fleet, SignedMap, is_good_name};
 use floodline_node::stamped::{self, FileError};
-use floodline_node::{Folder, random, read_fleet, wall_clock};
+use floodline_node::{FleetFile, Folder, random, wall_clock};
 use floodline_platform::{create_private_file, file_id, open_folder_lock, sync_folder};
 use serde::Serialize;
 use serde_json::json;
@@ -58,6 +58,15 @@ pub enum FleetCommand {
         /// Leave the key with no passphrase
         #[arg(long)]
         remove: bool,
+        #[command(flatten)]
+        key: KeyFile,
+    },
+    /// Answer the lock code that a locked device shows, so that it can be unlocked from afar
+    ///
+    /// The answer opens that device's disk for good, so be sure who is asking.
+    UnlockCode {
+        #[arg(required = true, value_name = "LOCK_CODE")]
+        code: Vec<String>,
         #[command(flatten)]
         key: KeyFile,
     },
@@ -184,6 +193,9 @@ impl Command {
                 key.change_passphrase(|| (!remove).then(Passphrase::choose).transpose())?;
                 output.show(&json!({"passphrase": !remove}), || "Done. Any copies of the key are as they were.".into())
             }
+            Self::Fleet(FleetCommand::UnlockCode { code, key }) => {
+                crate::unlocking::answer(&code.concat(), &key, output)
+            }
             Self::Fleet(FleetCommand::List(key)) => list(&key.load()?.0.fleet, output),
             Self::Fleet(FleetCommand::CatchUp { from, key }) => catch_up(from, &key, output),
             Self::Fleet(FleetCommand::Divide(divide)) => divide.run(output),
@@ -207,7 +219,8 @@ fn create(name: &str, has_passphrase: bool, key: &KeyFile, output: Output) -> Re
 fn catch_up(from: PathBuf, key: &KeyFile, output: Output) -> Result<()> {
     let (mut authority, _lock) = key.load()?;
     let path = if from.is_dir() { from.join("fleet") } else { from };
-    let later = read_fleet(&path, Some(&authority.fleet.password))?.filter(|later| later.root == authority.fleet.root);
+    let later =
+        FleetFile::read(&path)?.open(&authority.fleet.password).filter(|later| later.root == authority.fleet.root);
     let later = later.with_context(|| format!("{} is of another fleet than this key", path.display()))?;
     let learnt = authority.catch_up(&later) as u64;
     match Folder::read_map(path.parent().unwrap_or(&path)) {

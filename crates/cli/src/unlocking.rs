@@ -13,6 +13,7 @@ use serde_json::json;
 use crate::Global;
 use crate::connection::{Connection, unexpected};
 use crate::fleet::KeyFile;
+use crate::output::Output;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -96,6 +97,17 @@ pub fn unlock_device(global: &Global, name: Option<&str>, key: &KeyFile) -> Resu
     client.post::<serde::de::IgnoredAny>("/v1/unlock", &unlock(&folder, name, Some(key), locked)?)?;
     client.ask(&Request::Status).context("the device is unlocked, and has not started yet: see its log")?.result?;
     Ok(true)
+}
+
+pub fn answer(lock_code: &str, key: &KeyFile, output: Output) -> Result<()> {
+    let authority = key.read()?;
+    let (link_key, code) = floodline_vault::answer_lock_code(&authority, lock_code)
+        .context("that is not a lock code: check how it is typed")?;
+    let name = authority.fleet.members.values().find(|it| it.claims.link_key == link_key).map(|it| &it.claims.name);
+    output.show(&json!({"name": name, "code": code}), || {
+        let whose = name.map_or("a device that this key did not enrol, such as a volunteer's", String::as_str);
+        format!("That is the lock code of {whose}. Its unlock code is:\n  {code}")
+    })
 }
 
 impl Command {

@@ -13,7 +13,7 @@ use floodline_store::{OpenError, Rescued, Settings, Store, Unreadable};
 use floodline_vault::{FolderKey, Label, Vault};
 use serde::{Deserialize, Serialize};
 
-use crate::key_files::{FLEET, KEY, KeyFile, SPARE_KEY, create_vault, read_fleet, save_vault, seal_fleet, write_fleet};
+use crate::key_files::{FLEET, FleetFile, KEY, KeyFile, SPARE_KEY, create_vault, save_vault, seal_the_rest};
 use crate::recovery::StoreFolder;
 use crate::stamped::{self, FileError};
 use crate::{Config, Keyring, config};
@@ -37,6 +37,12 @@ pub enum FolderError {
     Taken(PathBuf),
     #[error("the device's key in {} is from another fleet than the fleet file beside it: copy both again", .0.display())]
     Mismatched(PathBuf),
+    #[error(
+        "the fleet file in {} is encrypted, and does not list this device, whose key is from an earlier release: copy \
+         `fleet` from a device of its fleet that has not been upgraded, or that was enrolled with or after this one",
+        .0.display()
+    )]
+    NotListed(PathBuf),
     #[error("{}", why_locked(*.0))]
     Locked(Protection),
     #[error("that does not unlock this device: check the name and the password, or that the key is this fleet's")]
@@ -156,7 +162,7 @@ impl Folder {
     ) -> Result<Self, FolderError> {
         Self::prepare(&path)?;
         if sibling.is_none_or(|sibling| fs::hard_link(sibling.0.join(FLEET), path.join(FLEET)).is_err()) {
-            write_fleet(&path.join(FLEET), &enrolment.fleet)?;
+            FleetFile::sealed(&enrolment.fleet).write(&path.join(FLEET))?;
         }
         if let Some(map) = &enrolment.fleet.map
             && sibling.is_none_or(|sibling| fs::hard_link(sibling.0.join(MAP), path.join(MAP)).is_err())
@@ -178,14 +184,19 @@ impl Folder {
 
     /// Fails as [`FolderError::Locked`] if the folder needs a password or the fleet's key: see [`Keyring::unlock`].
     pub fn enrolment(&self) -> Result<Enrolment, FolderError> {
-        let (certificate, secret, password) = match KeyFile::read_either(&self.0)? {
-            KeyFile::Clear(key) => (key.0, key.1, None),
-            KeyFile::Vault(vault) => {
+        let (key, fleet) = (KeyFile::read_either(&self.0)?, FleetFile::read(&self.0.join(FLEET))?);
+        let is_key_clear = matches!(key, KeyFile::Clear(_));
+        let (fleet, certificate, secret) = match (key, fleet) {
+            (KeyFile::Clear(key), FleetFile::Clear(fleet)) => (Some(fleet), key.0, key.1),
+            (KeyFile::Clear(key), FleetFile::Sealed(fleet)) => {
+                let fleet = fleet.open_as(key.0.claims.device, &key.1);
+                (Some(fleet.ok_or_else(|| FolderError::NotListed(self.0.clone()))?), key.0, key.1)
+            }
+            (KeyFile::Vault(vault), fleet) => {
                 let contents = self.1.open(vault)?;
-                (contents.certificate, contents.secret, Some(contents.fleet_password))
+                (fleet.open(&contents.fleet_password), contents.certificate, contents.secret)
             }
         };
-        let fleet = read_fleet(&self.0.join(FLEET), password.as_ref())?;
         let mut fleet = fleet.ok_or_else(|| FolderError::Mismatched(self.0.clone()))?;
         if !certificate.is_issued_by(&fleet.root) {
             return Err(FolderError::Mismatched(self.0.clone()));
@@ -200,7 +211,7 @@ impl Folder {
             }
         };
         let enrolment = Enrolment { fleet: Arc::new(fleet), certificate, secret };
-        if password.is_none() {
+        if is_key_clear {
             self.1.adopt(&enrolment);
         }
         Ok(enrolment)
@@ -215,9 +226,9 @@ impl Folder {
     }
 
     /// Writes whichever copy of the device's key is missing, damaged or unreadable, and seals the files that an earlier
-    /// release left in clear. The fleet file is last, since only a sealed key has its password.
+    /// release left in clear. The fleet file is last, since a volunteer needs a sealed key to open it.
     pub fn keep_key_twice(&self) {
-        if let Err(error) = self.1.save().and_then(|()| Ok(seal_fleet(&self.0)?)) {
+        if let Err(error) = self.1.save().and_then(|()| Ok(seal_the_rest(&self.0)?)) {
             tracing::warn!(%error, "there may be only one sound copy of the device's key");
         }
     }

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use floodline_fleet::{Certificate, Fleet, SecretKey};
-use floodline_vault::{Sealed, Vault};
+use floodline_vault::{SealedFleet, Vault};
 
 use crate::stamped::{self, FileError};
 
@@ -18,7 +18,6 @@ pub const SPARE_KEY: &str = "spare.key";
 const KEY_KIND: &str = "device key";
 /// The first version of both kinds of file was in clear.
 const SEALED_VERSION: u32 = 2;
-const FLEET_PURPOSE: &str = "floodline 1 fleet file";
 
 pub enum KeyFile {
     /// As releases before encryption wrote it.
@@ -74,24 +73,47 @@ fn write_over(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.sync_all()
 }
 
-/// Reads a fleet file. One that is sealed takes the fleet's password, which every device and the fleet's key have.
-/// Returns nothing if that is absent, or is another fleet's.
-pub fn read_fleet(path: &Path, password: Option<&[u8; 32]>) -> Result<Option<Fleet>, FileError> {
-    let bytes = fs::read(path).map_err(FileError::at(path))?;
-    match stamped::decode_version::<Sealed>(&bytes, path, FLEET, SEALED_VERSION) {
-        Err(FileError::UnknownVersion { .. }) => stamped::decode(&bytes, path, FLEET).map(Some),
-        sealed => sealed.map(|sealed| sealed.open(FLEET_PURPOSE, password?)),
+pub enum FleetFile {
+    /// As releases before encryption wrote it.
+    Clear(Fleet),
+    Sealed(SealedFleet),
+}
+
+impl FleetFile {
+    pub fn sealed(fleet: &Fleet) -> Self {
+        Self::Sealed(SealedFleet::new(fleet))
+    }
+
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        let bytes = fs::read(path).map_err(FileError::at(path))?;
+        match stamped::decode_version(&bytes, path, FLEET, SEALED_VERSION) {
+            Err(FileError::UnknownVersion { .. }) => stamped::decode(&bytes, path, FLEET).map(Self::Clear),
+            sealed => sealed.map(Self::Sealed),
+        }
+    }
+
+    pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        match self {
+            Self::Clear(fleet) => stamped::write(path, FLEET, fleet),
+            Self::Sealed(sealed) => stamped::replace(path, &stamped::encode_version(FLEET, SEALED_VERSION, sealed)),
+        }
+    }
+
+    /// Nothing if it is sealed, and the password is another fleet's.
+    pub fn open(self, password: &[u8; 32]) -> Option<Fleet> {
+        match self {
+            Self::Clear(fleet) => Some(fleet),
+            Self::Sealed(sealed) => sealed.open(password),
+        }
     }
 }
 
-pub fn write_fleet(path: &Path, fleet: &Fleet) -> Result<(), FileError> {
-    let sealed = Sealed::new(FLEET_PURPOSE, &fleet.password, fleet);
-    stamped::replace(path, &stamped::encode_version(FLEET, SEALED_VERSION, &sealed))
-}
-
-/// Seals a fleet file that is in clear, and writes over what it held.
-pub fn seal_fleet(folder: &Path) -> Result<(), FileError> {
+/// Seals a fleet file that is in clear, and writes over what it held. A kill may also have left drafts of all three files.
+pub fn seal_the_rest(folder: &Path) -> Result<(), FileError> {
+    for draft in [KEY, SPARE_KEY, FLEET].map(|name| folder.join(name).with_extension("draft")) {
+        let _ = stamped::erasing_the_old(&draft, || fs::remove_file(&draft));
+    }
     let path = folder.join(FLEET);
-    let Some(fleet) = read_fleet(&path, None)? else { return Ok(()) };
-    stamped::erasing_the_old(&path, || write_fleet(&path, &fleet))
+    let FleetFile::Clear(fleet) = FleetFile::read(&path)? else { return Ok(()) };
+    stamped::erasing_the_old(&path, || FleetFile::sealed(&fleet).write(&path))
 }

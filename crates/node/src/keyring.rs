@@ -84,6 +84,13 @@ impl Keyring {
         }
     }
 
+    /// What to tell the coordinator, who answers with an unlock code. Nothing if this process has the key.
+    pub fn lock_code(&self) -> Option<String> {
+        let held = lock(&self.0.held);
+        let KeyFile::Vault(vault) = KeyFile::read_either(&self.0.folder).ok()? else { return None };
+        held.is_none().then(|| vault.label.lock_code())
+    }
+
     pub(crate) async fn unlocked(&self) {
         self.0.unlocked.notified().await;
     }

@@ -45,7 +45,7 @@ pub use folder::{Addresses, Folder, FolderError, store_key};
 pub use handle::{Event, Handle, Unavailable};
 pub use http::{bearer_token, openapi};
 pub use joining::{Code, Invitation, InviteError, JoinError, OpenInvitation, join, rejoin};
-pub use key_files::{read_fleet, write_fleet};
+pub use key_files::FleetFile;
 pub use keyring::Keyring;
 pub use known_devices::{DeviceFilter, KnownDevice};
 pub use node::{Node, Setup, StartError};

@@ -4,6 +4,8 @@
 //! root key, so the coordinator can always work it out. The device's key is itself sealed under it, in a [`Vault`],
 //! beside the *slots* from which the device gets it back: one for the platform's keystore, and one for each password.
 
+mod codes;
+mod fleet_file;
 mod password;
 mod sealed;
 
@@ -14,6 +16,8 @@ use floodline_fleet::{Authority, Certificate, Enrolment, Role, SecretKey};
 use floodline_platform::Keystore;
 use serde::{Deserialize, Serialize};
 
+pub use codes::answer_lock_code;
+pub use fleet_file::SealedFleet;
 pub use password::Stretching;
 pub use sealed::Sealed;
 
@@ -230,7 +234,9 @@ impl Vault {
 impl Slots {
     fn keystores_key(&self) -> Option<FolderKey> {
         let (handle, slot) = self.keystore.as_ref()?;
-        slot.open(SLOT, &Keystore::find()?.give_back(handle).ok()?)
+        let given =
+            Keystore::find()?.give_back(handle).inspect_err(|error| tracing::warn!(%error, "the keystore has failed"));
+        slot.open(SLOT, &given.ok()?)
     }
 
     fn into_access(self, key: FolderKey, is_revoked: bool) -> Access {

@@ -298,7 +298,7 @@ fn a_coordinator_in_the_wrong_time_zone_makes_no_clock_suspect() {
     let mut site = Site::with(&["north,shelter,North"]);
     let mut fleet = Fleet::clone(&site.folder("north").enrolment().unwrap().fleet);
     fleet.founded.0 += 8 * 3600;
-    floodline_node::write_fleet(&site.path("devices/north/fleet"), &fleet).unwrap();
+    floodline_node::FleetFile::sealed(&fleet).write(&site.path("devices/north/fleet")).unwrap();
     site.serve("north");
     let record = site.sighting("north", "Ana Ruiz");
     assert!(site.json("north", &format!("read {record}"))["age"]["clock_suspect"] == false);

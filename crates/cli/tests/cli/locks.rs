@@ -200,6 +200,28 @@ fn a_revoked_phone_that_has_been_restarted_is_restored_by_the_fleets_key() {
     assert_eq!(site.protection("phone"), "unprotected");
 }
 
+/// As a phone's app must be, since that cannot be given the fleet's key.
+#[test]
+fn a_revoked_phone_that_has_been_restarted_is_restored_by_a_code_from_the_coordinator() {
+    let (mut site, secrets) = with_a_revoked_phone();
+    until("it has forgotten its key", || secrets.found().is_empty());
+    site.restart_locked("phone");
+    let page = site.browse("phone", "GET /", "");
+    let lock_code = page.split("id=\"lock-code\"").nth(1).unwrap().split(['>', '<']).nth(1).unwrap();
+    site.refuses("", &format!("fleet unlock-code {}", &lock_code[5..]), "not a lock code");
+    let answer = site.json("", &format!("fleet unlock-code {lock_code}"));
+    assert_eq!(answer["name"], "phone");
+    let send = |code: &str| site.browse("phone", "POST /unlock", &format!("code={}", code.replace(' ', "+")));
+    assert!(send(lock_code).contains("Check how it is typed"));
+    assert!(send(&answer["code"].as_str().unwrap().to_uppercase()).starts_with("HTTP/1.1 303"));
+    until("it has started", || {
+        site.attempt("phone", "status --json").is_ok_and(|it| it.contains("\"name\":\"phone\""))
+    });
+    site.assert_locked("phone");
+    site.run("desk", "reinstate phone --yes");
+    until("it is restored", || site.finds("phone", NAME));
+}
+
 #[test]
 fn a_volunteer_who_is_cut_off_by_their_shelters_revocation_keeps_their_key() {
     let mut site = Site::with(&["north,shelter,North", "spare,shelter,North"]);

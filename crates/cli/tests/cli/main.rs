@@ -11,6 +11,7 @@ mod full_drives;
 mod keys;
 mod links;
 mod locks;
+mod mixed_folders;
 mod photos;
 #[path = "../../../lab/tests/desk/ports.rs"]
 mod ports;

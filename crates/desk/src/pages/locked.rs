@@ -8,13 +8,15 @@ use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::post;
 use axum::{Form, Router};
 use floodline_api::Protection;
-use floodline_node::{Credential, FolderError, Keyring};
+use floodline_node::{Credential, FolderError, FolderKey, Keyring};
 use maud::{DOCTYPE, html};
 
 use super::MAX_PUBLIC_FORM_BYTES;
 use super::form::Typed;
 use super::sign_in::{credentials, password};
 use crate::guard::{POLICY, is_from_own_page, is_local};
+
+const CODE: &str = "code";
 
 type Peer = ConnectInfo<SocketAddr>;
 
@@ -52,7 +54,20 @@ fn page(keyring: &Keyring, is_local: bool, typed: &Typed, problem: Option<String
                                 p { (say!("protection.locked")) }
                                 (credentials(typed, false))
                                 button.primary { (say!("protection.unlock")) }
-                                p.hint { (say!("protection.forgotten")) }
+                            }
+                        }
+                    }
+                    @if let Some(code) = keyring.lock_code().filter(|_| is_local) {
+                        details.card.sheet open[keyring.is_revoked() || !typed.get(CODE).is_empty()] {
+                            summary { (say!("protection.ask_coordinator")) }
+                            form method="post" action="/unlock" autocomplete="off" {
+                                p { (say!("protection.lock_code")) }
+                                p { code #lock-code dir="ltr" { (code) } }
+                                div.fields { label.field {
+                                    span.label { (say!("protection.unlock_code")) }
+                                    input name=(CODE) value=(typed.get(CODE)) dir="ltr" required;
+                                } }
+                                button { (say!("protection.unlock")) }
                             }
                         }
                     }
@@ -78,8 +93,15 @@ async fn unlock(
         return page(&keyring, false, &Typed::default(), None);
     }
     let (name, password, tried) = (typed.get("name").to_owned(), password(&typed).to_owned(), keyring.clone());
-    let unlock = move || tried.unlock(Credential::Password { name: &name, password: &password });
+    let (has_code, key) = (!typed.get(CODE).is_empty(), FolderKey::from_unlock_code(typed.get(CODE)));
+    let unlock = move || match key {
+        None if has_code => Err(FolderError::NotOpened),
+        None => tried.unlock(Credential::Password { name: &name, password: &password }),
+        Some(key) => tried.unlock(Credential::Key(key)),
+    };
     match tokio::task::spawn_blocking(unlock).await.expect("unlocking does not panic") {
+        Ok(_) if has_code => Redirect::to("/").into_response(),
+        Err(FolderError::NotOpened) if has_code => page(&keyring, true, &typed, Some(say!("protection.wrong_code"))),
         // The browser sends the same form there, so the password is typed once.
         Ok(_) => Redirect::temporary("/sign-in").into_response(),
         Err(FolderError::NotOpened) => page(&keyring, true, &typed, Some(say!("protection.wrong"))),

@@ -10,7 +10,8 @@ import java.util.regex.Pattern;
 final class Supervisor extends Thread {
     /** A node that cannot start at all must not flatten the battery, so the wait doubles up to the second figure. */
     private static final long FIRST_WAIT_MS = 1000, LONGEST_WAIT_MS = 30_000;
-    private static final Pattern STARTED = Pattern.compile(" started .* api=\"(http://[^\"]+)\"");
+    /** A locked node serves a page too, which says how to unlock it. */
+    private static final Pattern STARTED = Pattern.compile(" (?:started|waiting for the key) .* api=\"(http://[^\"]+)\"");
     private static final Pattern DISCOVERY = Pattern.compile(" discovery=\"(failing|working)\"");
 
     private final Program program;
