@@ -54,6 +54,7 @@ use self::outlines::Outlines;
 pub use self::segment::{Runs, Sealed, Segment};
 pub use self::signed_past::ShownChain;
 pub use self::signed_past::{SignedPast, WriterSignature};
+pub use self::since::Sought;
 use self::since::Touched;
 pub use self::writer_proof::WriterProof;
 use self::writers::Writers;

@@ -21,11 +21,22 @@ pub(super) struct Touched {
     edited: Box<[u32]>,
 }
 
-/// The updates to some records, but for those that the reader has already.
+/// What a cache lacks: the updates to its records beyond its cut, but for those that it has had from other positions.
 #[derive(Clone, Copy)]
-struct Sought<'a> {
-    records: &'a BTreeSet<RecordId>,
-    had: &'a HighWaterMarks,
+pub struct Sought<'a> {
+    pub cut: &'a VersionVector,
+    pub records: &'a BTreeSet<RecordId>,
+    pub had: &'a HighWaterMarks,
+}
+
+/// What one reader has found so far, in a pass over the log.
+#[derive(Default)]
+struct Findings {
+    /// The camp positions that the reader's editions cover.
+    covered: VersionVector,
+    updates: Vec<Update>,
+    first_seen_outside: BTreeSet<UpdateId>,
+    inside: Vec<UpdateId>,
 }
 
 /// Two records that share one cost a wasted read, no more.
@@ -43,7 +54,7 @@ impl Touched {
     }
 
     /// A record has the id of its create. So a phone's own creates, which are most of what it asks about, open nothing.
-    fn may_have(&self, Sought { records, had }: Sought) -> bool {
+    fn may_have(&self, Sought { records, had, .. }: Sought) -> bool {
         let is_among = |listed: &[u32], record| listed.binary_search(&fingerprint(record)).is_ok();
         records.iter().any(|&it| is_among(&self.edited, it) || (is_among(&self.created, it) && !had.has(it)))
     }
@@ -69,7 +80,7 @@ impl Log {
     /// The updates that the log has and `cut` does not, once each and in causal order. Stand-ins have advice.
     /// `cut` must include the floor. Nothing, if one of them may also be below the floor.
     pub fn since(&self, disk: &dyn Disk, cut: &VersionVector, wanted: impl Fn(&Update) -> bool) -> Option<Vec<Update>> {
-        self.read_since(disk, cut, None, wanted)
+        self.read_since(disk, &[cut], None, |update| Vec::from_iter(wanted(update).then_some(0))).remove(0)
     }
 
     /// As `since`, of the updates to these records alone.
@@ -92,8 +103,24 @@ impl Log {
         had: &HighWaterMarks,
         wanted: impl Fn(&Update) -> bool,
     ) -> Option<Vec<Update>> {
-        let wanted = |update: &Update| records.contains(&update.record()) && !had.has(update.id) && wanted(update);
-        self.read_since(disk, cut, Some(Sought { records, had }), wanted)
+        self.missed_by_each(disk, &[Sought { cut, records, had }], wanted).remove(0)
+    }
+
+    /// As `missed`, for many caches. Each segment is decoded once for them all.
+    pub fn missed_by_each(
+        &self,
+        disk: &dyn Disk,
+        caches: &[Sought],
+        wanted: impl Fn(&Update) -> bool,
+    ) -> Vec<Option<Vec<Update>>> {
+        let numbered = caches.iter().enumerate();
+        let keepers =
+            BTreeSet::from_iter(numbered.flat_map(|(n, it)| it.records.iter().map(move |&record| (record, n))));
+        let readers = |update: &Update| {
+            let keepers = keepers.range((update.record(), 0)..(update.record(), caches.len())).map(|&(_, n)| n);
+            keepers.filter(|&n| !caches[n].had.has(update.id) && wanted(update)).collect()
+        };
+        self.read_since(disk, &Vec::from_iter(caches.iter().map(|it| it.cut)), Some(caches), readers)
     }
 
     /// The records of a device's next writes beyond `known`, from a few segments, and how far through its writes those go.
@@ -196,21 +223,24 @@ impl Log {
         covered
     }
 
+    /// One result for each of the `cuts`. `readers` gives the indexes of those that want an update.
     fn read_since(
         &self,
         disk: &dyn Disk,
-        cut: &VersionVector,
-        sought: Option<Sought>,
-        wanted: impl Fn(&Update) -> bool,
-    ) -> Option<Vec<Update>> {
-        let outside = |stream, n| n > cut.get(stream);
-        let unread = self.items_from(0).filter(|&(offset, item)| {
-            outside(item.span.stream, item.span.last) && sought.is_none_or(|sought| self.may_touch(offset, sought))
-        });
-        let (mut found, mut first_seen_outside) = (Vec::new(), BTreeSet::new());
-        let unread: Vec<_> = unread.map(|(offset, _)| offset).collect();
-        let covered = unread.first().map(|&first| self.covered_from(disk, first, cut)).unwrap_or_default();
-        let mut inside = Vec::new();
+        cuts: &[&VersionVector],
+        sought: Option<&[Sought]>,
+        readers: impl Fn(&Update) -> Vec<usize>,
+    ) -> Vec<Option<Vec<Update>>> {
+        let (mut unread, mut findings) = (BTreeSet::new(), Vec::new());
+        for (reader, cut) in cuts.iter().enumerate() {
+            let lacked = self.items_from(0).filter(|&(offset, item)| {
+                !cut.has(item.span) && sought.is_none_or(|sought| self.may_touch(offset, sought[reader]))
+            });
+            let lacked = Vec::from_iter(lacked.map(|(offset, _)| offset));
+            let covered = lacked.first().map(|&first| self.covered_from(disk, first, cut)).unwrap_or_default();
+            findings.push(Findings { covered, ..Findings::default() });
+            unread.extend(lacked);
+        }
         for offset in unread {
             let Some(segment) = self.contents(disk, offset) else { continue };
             let item = &self.items[&offset];
@@ -219,35 +249,38 @@ impl Log {
                 self.touched.borrow_mut().entry(offset).or_insert_with(|| Touched::by(&segment));
             }
             let overlap = if self.cuts.is_empty() { Overlap::default() } else { Overlap::at(disk, offset) };
-            for ((n, update), position) in segment.entries().zip(segment.camp_positions()) {
-                if n >= item.new_from && outside(item.span.stream, n) && !overlap.was_known(n) && wanted(update) {
+            let entries = segment.entries().zip(segment.camp_positions());
+            for ((n, update), position) in entries.filter(|&((n, _), _)| n >= item.new_from && !overlap.was_known(n)) {
+                for reader in readers(update).into_iter().filter(|&it| n > cuts[it].get(item.span.stream)) {
+                    let found = &mut findings[reader];
                     // The vector may have this position in its other form: as a segment, or through an edition.
-                    if !outside(position.stream, position.n) || covered.has(position.into()) {
-                        inside.push(update.id);
+                    if cuts[reader].has(position.into()) || found.covered.has(position.into()) {
+                        found.inside.push(update.id);
                     }
                     if item.repeats.binary_search(&(n, update.id)).is_err() && !self.floor.writers.heads.has(update.id)
                     {
-                        first_seen_outside.insert(update.id);
+                        found.first_seen_outside.insert(update.id);
                     }
-                    found.push(update.clone());
+                    found.updates.push(update.clone());
                 }
             }
         }
         self.close_segment();
+        cuts.iter().zip(findings).map(|(cut, found)| self.first_positions_only(disk, cut, found)).collect()
+    }
+
+    fn first_positions_only(&self, disk: &dyn Disk, cut: &VersionVector, found: Findings) -> Option<Vec<Update>> {
+        let Findings { mut updates, mut first_seen_outside, inside, .. } = found;
         // An update with several positions is in the cut if any of them is.
-        for item in self.items.values() {
-            for (_, id) in item.repeats.iter().filter(|(n, _)| !outside(item.span.stream, *n)) {
-                first_seen_outside.remove(id);
-            }
-        }
-        for id in inside {
+        let repeats = self.repeats().filter(|&(position, _)| cut.has(position.into())).map(|(_, id)| id);
+        for id in repeats.chain(inside) {
             first_seen_outside.remove(&id);
         }
-        found.retain(|update| first_seen_outside.remove(&update.id));
-        for (index, advised) in self.advise(disk, &Vec::from_iter(&found)) {
-            found[index] = advised;
+        updates.retain(|update| first_seen_outside.remove(&update.id));
+        for (index, advised) in self.advise(disk, &Vec::from_iter(&updates)) {
+            updates[index] = advised;
         }
-        found.iter().all(|update| !self.floor.writers.is_unsure_of(update.id)).then_some(found)
+        updates.iter().all(|update| !self.floor.writers.is_unsure_of(update.id)).then_some(updates)
     }
 }
 
@@ -301,8 +334,8 @@ mod tests {
             log.seal(&mut disk, position);
         }
         assert_eq!([1, 2, 3, 4].map(|seq| count(&mut log, &disk, seq)), [2, 1, 1, 0]);
-        let (records, had) = (&[record(1)].into(), &HighWaterMarks::default());
-        let opened = (0..4).filter(|&offset| log.may_touch(offset, Sought { records, had }));
+        let (cut, records, had) = (&VersionVector::default(), &[record(1)].into(), &HighWaterMarks::default());
+        let opened = (0..4).filter(|&offset| log.may_touch(offset, Sought { cut, records, had }));
         assert_eq!(opened.collect::<Vec<_>>(), [0, 2]);
     }
 

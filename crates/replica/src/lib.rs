@@ -545,6 +545,7 @@ impl Replica {
                 }
             }
             self.advance_exchanges();
+            self.hub.admit_next(&mut self.cx, &mut self.links, &self.exchanges);
             if self.links.loopback.is_empty()
                 && (rung == MAX_RINGS || self.cx.timers.next().is_none_or(|due| due > self.cx.now))
             {
@@ -717,9 +718,12 @@ impl Replica {
                     scoping.records_to_complete(cx, districts, membership, &self.log, body_store, &self.answers);
                 self.fetch_requests.complete(cx, partial);
             }
-            Timer::HeldBack => self.hub.tell_of_held_back(&mut self.cx, &mut self.links, |member| {
-                self.waiting.held_back_from(member, &self.log, &self.stand_ins, &self.membership)
-            }),
+            Timer::HeldBack => {
+                let changed = self.waiting.take_changed(&self.log, self.stream);
+                self.hub.tell_of_held_back(&mut self.cx, &mut self.links, changed, |member| {
+                    self.waiting.held_back_from(member, &self.log, &self.stand_ins, &self.membership)
+                })
+            }
             Timer::District => {
                 let to_hubs = self.links.values().filter(|link| link.is_joining() || self.me.role.is_vehicle());
                 self.districts.meet_all(&mut self.cx, &self.membership, to_hubs);
@@ -734,6 +738,7 @@ impl Replica {
         let new = &Vec::from_iter(&growth.updates);
         self.scoping.note_updates(&mut self.cx, &self.districts, &self.membership, &self.log, growth.edition_of, new);
         if !self.waiting.is_empty() || self.hub.has_told_of_held_back() {
+            self.waiting.note_updates(new);
             self.districts.tell_of_held_back_soon(&mut self.cx);
         }
         self.stand_ins.note_rulings(&mut *self.cx.disk, &self.membership, new);

@@ -32,6 +32,9 @@ const DIRECT_FIRST: Millis = Millis(500);
 const FIRST_WORD_WITHIN: Millis = Millis::seconds(8);
 /// Vehicles that meet have this long to link to the first of them, and to say so in their beacons.
 const VEHICLES_LINK_WITHIN: Millis = Millis::seconds(10);
+/// A device seals a longer backlog than this before it brings it to a hub. A segment and its bundles take less than half
+/// the bytes of loose entries, and two signatures stand for all of theirs.
+const WORTH_SEALING: usize = 16;
 /// So that a beacon fits in a small datagram.
 const MAX_LINKED: usize = 16;
 
@@ -294,6 +297,11 @@ impl Replica {
 
     /// A hub that was dialled has proved who it is, so this device becomes its member, if it still would.
     pub(crate) fn join(&mut self, id: LinkId, address: Address) -> Result<(), Fault> {
+        let mut own = self.log.vector().clone();
+        own.retain(|stream, _| stream.0.device == self.me.device);
+        if self.log.loose_spans().filter(|span| own.has(*span)).nth(WORTH_SEALING).is_some() {
+            self.seal(&own);
+        }
         match self.duty {
             Duty::Member { link, .. } if link == id => return Ok(()),
             _ if !self.better_hubs().iter().any(|&(better, ..)| better == address) => return Err(Fault::OutOfTurn),
@@ -373,6 +381,8 @@ impl Replica {
         let when = |heard: &Neighbour| {
             let is_rival = !is_vehicle && own.camp.is_some() && heard.beacon.camp == own.camp;
             let wait = match heard.beacon.hops {
+                // It is probably trying to join, and a link between hubs would be sent the whole log.
+                _ if is_rival && self.hub.is_crowded() => self.cx.now - heard.since + STEP_DOWN_WITHIN,
                 _ if is_rival => STEP_DOWN_WITHIN + crowd_clears_in,
                 0 => Millis(0),
                 _ => DIRECT_FIRST,

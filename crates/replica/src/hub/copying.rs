@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
+use super::whole_copies;
 use crate::camp::discovery::Hearing;
 use crate::context::Context;
 use crate::custody::copies::{Candidate, Copying, FRESH_FOR, LONGEST_PAUSE, Progress, Rank, Unpledged, Wanted};
@@ -28,8 +29,6 @@ const STAYS_AFTER: Millis = Millis::seconds(30);
 pub(crate) const PARKED_AFTER: Millis = Millis::seconds(45);
 /// A shorter pause is not worth a message to every peer.
 const SHORTEST_PAUSE: Millis = Millis::seconds(5);
-/// The writes that a member is remembered to hold. This only spares sending them again.
-const MAX_REMEMBERED: usize = 4096;
 /// The runs that a member is remembered to have lost. It is far more than a phone makes between two passes.
 const MAX_FORGOTTEN: usize = 1024;
 
@@ -121,14 +120,10 @@ impl Replica {
                 self.send(from, Copying::Held(id, has_it));
             }
             Copying::Held(id, has_it) => {
-                if self.hub.relay.note_held(from, device, id, has_it)
-                    && let Some(member) = self.hub.members.get_mut(&from).filter(|_| has_it && from != LOCAL)
-                {
-                    // Those that were sealed before they were sent would stay for good.
-                    if member.relayed.len() >= MAX_REMEMBERED {
-                        member.relayed.clear();
-                    }
-                    member.relayed.insert(id);
+                let was_sent = self.hub.relay.note_held(from, device, id, has_it) | self.hub.whole_copies.has(id, from);
+                if was_sent && has_it && from != LOCAL && self.hub.has_member(from) {
+                    self.hub.whole_copies.prune(|write| self.waiting.has_unplaced(write));
+                    self.hub.whole_copies.note(id, from, whole_copies::Progress::OnItsDisk);
                 }
             }
             Copying::Pause(span) => {
@@ -231,9 +226,9 @@ impl Replica {
             Copying::WhoIsAbsent(writes) if self.hub.has_member(from) => {
                 let mut absent = BTreeSet::new();
                 for last in writes.lasts() {
-                    let member = self.hub.members.iter().find(|(_, it)| it.device == last.writer.device);
-                    match member.filter(|(_, it)| !it.forgotten.contains(&last.writer)) {
-                        Some((&writer, _)) => self.send(writer, Copying::Recall(last)),
+                    let member = self.hub.link_to(last.writer.device);
+                    match member.filter(|link| !self.hub.members[link].forgotten.contains(&last.writer)) {
+                        Some(writer) => self.send(writer, Copying::Recall(last)),
                         None => _ = absent.insert(last.writer),
                     }
                 }
@@ -319,6 +314,13 @@ impl Replica {
         let review = relay.review(&candidates, |write, is_urgent| self.known_holders(write, is_urgent), self.cx.now);
         self.hub.relay = relay;
         for (to, message) in review.messages {
+            if let Copying::Fetch(id) = message
+                && let Some(handed) = self.waiting.load(&*self.cx.disk, id)
+            {
+                self.hub.relay.take_whole(to, &handed, self.cx.now);
+                self.hub.relay.review_soon(&mut self.cx);
+                continue;
+            }
             if let Copying::BodyStore { handed, position, .. } = &message
                 && let Some(member) = self.hub.members.get_mut(&to)
             {
@@ -334,6 +336,9 @@ impl Replica {
                 }
                 // A holder needs the notices, to know when it may let go.
                 member.holds_data = true;
+                if to != LOCAL && position.is_none() {
+                    self.hub.whole_copies.note(id, to, whole_copies::Progress::Sent);
+                }
                 self.start_exchange(to, Shared::default());
             }
             let further = match &message {
@@ -400,7 +405,8 @@ impl Replica {
     ) -> BTreeSet<DeviceId> {
         let mut holders = BTreeSet::from([id.writer.device]);
         holders.extend(self.waiting.has_unplaced(id).then_some(self.me.device));
-        holders.extend(self.hub.neighbours().filter(|(_, it)| it.relayed.contains(&id)).map(|(_, it)| it.device));
+        let members = self.hub.whole_copies.members(id, whole_copies::Progress::OnItsDisk);
+        holders.extend(members.map(|link| self.hub.members[&link].device));
         let Some(position) = position else { return holders };
         let body_range = BodyRange { lane, span: position.into() };
         holders.extend(self.body_store.held().covers(body_range).then_some(self.me.device));

@@ -450,6 +450,16 @@ impl Replica {
                 unheld.extend((!(is_safe || will_do) || is_stalled).then_some(key));
             }
         }
+        // A write that waits here is whole on this disk, and gets its position as soon as any could be given.
+        unheld.retain(|key| !self.waiting.has_unplaced(ledger.awaited[key].0));
+        let is_coming = |&(_, position, writer): &Key| {
+            let exchange = self.exchanges.get(&writer).filter(|it| !it.peer_drained && !it.is_paused());
+            let is_its_own = self.hub.members.get(&writer).is_some_and(|it| it.device == position.stream.0.device);
+            exchange.is_some() && is_its_own && !self.log.vector().has(position.into())
+        };
+        if unheld.extract_if(.., is_coming).count() > 0 {
+            self.cx.timers.set(Timer::Roundup, self.cx.now + ROUNDUP_DELAY);
+        }
         let unheld = ledger.held_at_no_position(&unheld);
         self.entrusted.note_roundup(&mut self.cx, &entrusted);
         let mut resends = BTreeMap::<_, Vec<_>>::new();
@@ -482,14 +492,15 @@ impl Replica {
                     // So may a copy that a full device keeps whole, which its anchor names and its receipts do not.
                     let is_unsteady =
                         |&witness: &DeviceId| witness != self.me.device && !self.hub.is_steady_keeper(witness);
-                    let is_one_short = holders.count() == COPIES - 1
-                        && !holders.sites().is_empty()
-                        && (witnesses.iter().any(is_unsteady)
-                            || self.gossip.on(Topic::Anchor).any(|anchor| !witnesses.contains(&anchor.pin.1)));
+                    let has_two = holders.count() == COPIES - 1 && !holders.sites().is_empty();
+                    let has_unsteady = has_two && witnesses.iter().any(is_unsteady);
+                    let has_anchor =
+                        has_two && self.gossip.on(Topic::Anchor).any(|anchor| !witnesses.contains(&anchor.pin.1));
                     let mut settled = Vec::new();
                     for (&key @ (_, position, writer), (id, told)) in
                         self.hub.ledger.awaited.range_mut(first..=last(until))
                     {
+                        let is_one_short = has_anchor || (has_unsteady && !witnesses.contains(&id.writer.device));
                         let (is_due, doubts) = (
                             standing > *told || (is_one_short && *told < Standing::Lasting),
                             &mut self.hub.ledger.doubts,

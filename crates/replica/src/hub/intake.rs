@@ -1,14 +1,18 @@
 //! Taking writes in, and giving each its position once what it needs has come.
 
+use std::collections::BTreeSet;
+
 use floodline_disk::Disk;
 use floodline_record::UpdateId;
 
 use super::waiting::Wait;
+use super::whole_copies::Progress;
 use crate::bodies::BodyStore;
 use crate::camp::election::Duty;
 use crate::client::Seen;
 use crate::context::Context;
 use crate::custody::Standing;
+use crate::custody::copies::Copying;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::hub::Hub;
 use crate::link::Links;
@@ -82,7 +86,14 @@ impl Replica {
             // A second copy of its own write would only take room that another's third copy needs.
             return Ok(());
         }
-        self.take_handed(from, handed).map(drop)
+        let id = handed.write.update.id;
+        self.take_handed(from, handed)?;
+        if self.waiting.has_unplaced(id) && self.links.upstream == Some(from) {
+            self.send(from, Copying::Held(id, true));
+        } else if self.waiting.has_unplaced(id) && from != crate::link::LOCAL && self.hub.has_member(from) {
+            self.hub.whole_copies.note(id, from, Progress::OnItsDisk);
+        }
+        Ok(())
     }
 
     /// Returns whether there was room.
@@ -124,13 +135,12 @@ impl Replica {
         }
         if !known {
             self.waiting.put(&mut *self.cx.disk, handed, None);
-            let others = self.exchanges.keys().copied().filter(|&to| {
-                to != from && self.hub.would_hold(&self.log, self.duty, &self.links, &self.exchanges, to)
-            });
-            others
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|to| self.exchanges.pass_waiting_to(&self.waiting, to, vec![id]));
+            self.hub.whole_copies.prune(|write| self.waiting.has_unplaced(write));
+            for to in self.hub.holders_of_waiting(&self.log, self.duty, &self.links, &self.exchanges) {
+                if to != from {
+                    self.exchanges.pass_waiting_to(&self.waiting, to, vec![id]);
+                }
+            }
         }
         if self.hub.members.contains_key(&from) {
             self.send(from, ToMember::Taken(id, None));
@@ -147,7 +157,7 @@ impl Replica {
             if self.placed_from_waiting >= self.budget().movable_bytes() {
                 return self.cx.timers.set(Timer::Review, self.cx.now + Millis(1));
             }
-            if self.hub.is_ahead_of_keepers() {
+            if self.hub.unreleased.is_ahead_of_keepers() {
                 return self.cx.timers.set(Timer::Review, self.cx.now + CATCH_UP_WITHIN);
             }
             let ready = self.waiting.first_ready(&self.log, |id, wait| {
@@ -216,9 +226,7 @@ impl Replica {
 
     /// Tells the writer, if it is here, and whoever handed the write in.
     pub(crate) fn report_placed(&mut self, from: Option<LinkId>, id: UpdateId, lane: Lane, position: Position) {
-        let is_writer =
-            |link: &LinkId| self.hub.members.get(link).is_some_and(|member| member.device == id.writer.device);
-        let writer = from.filter(is_writer).or_else(|| self.hub.members.keys().copied().find(is_writer));
+        let writer = self.hub.link_to(id.writer.device);
         if let Some(writer) = writer {
             self.hub.relay.note_placed(writer, id, position);
             self.tell(writer, ToMember::Taken(id, Some(position)));
@@ -236,10 +244,10 @@ impl Replica {
         }
         // A keeper is sent the entry, unless it takes segments only. One that has waited may be sealed before that.
         let gets_entry = |link| self.hub.is_keeper(link) && self.exchanges.follows_lean(link) == Some(false);
-        let holders = self.hub.neighbours().filter(|(_, member)| member.holds_data).map(|(link, _)| link);
-        let holders =
-            holders.filter(|&link| Some(link) != writer && from.is_none_or(|from| from == link && !gets_entry(link)));
-        for holder in holders.collect::<Vec<_>>() {
+        let is_told = |&link: &LinkId| self.hub.members.get(&link).is_some_and(|it| it.holds_data) && !gets_entry(link);
+        let mut holders = BTreeSet::from_iter(from.filter(is_told));
+        holders.extend(self.hub.whole_copies.members(id, Progress::Sent));
+        for holder in holders.into_iter().filter(|&link| Some(link) != writer) {
             self.tell(holder, ToMember::Taken(id, Some(position)));
             if from == Some(holder) {
                 self.hub

@@ -241,6 +241,7 @@ impl Replica {
         for &id in before.symmetric_difference(&chosen) {
             self.send(id, ToMember::Appoint(chosen.contains(&id)));
             self.start_exchange(id, Shared::default());
+            self.hub.admission.let_through(&mut self.cx, &mut self.links, id);
             if let Some(member) = self.hub.members.get_mut(&id) {
                 member.holds_data = true;
             }

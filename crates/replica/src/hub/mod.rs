@@ -1,5 +1,6 @@
 //! A hub's work for its camp: placing writes, appointing keepers, relaying receipts, and answering questions.
 
+mod admission;
 pub(crate) mod asking_writers;
 #[cfg(test)]
 mod backlog_tests;
@@ -18,33 +19,40 @@ mod parts;
 mod placed_elsewhere;
 mod questions;
 mod refused;
+mod runs;
+#[cfg(test)]
+mod scaling_tests;
 mod second_holders;
 pub(crate) mod subscription;
 mod unshown;
 mod waiting;
 mod watchers;
+mod whole_copies;
 mod written;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::Disk;
 use floodline_fleet::{Claims, Role};
 use floodline_record::{DeviceId, UpdateId};
 
+use self::admission::Admission;
 use self::asking_writers::AskedOfWriter;
 pub(crate) use self::copying::PARKED_AFTER;
 pub(crate) use self::entrusted::Entrusted;
 use self::evidence::Ledger;
 use self::far_receipts::FarReceipts;
+use self::holding_back::Unreleased;
 use self::keepers::HealthCheck;
 pub(crate) use self::lost_spans::LostSpans;
 use self::own_bodies::AwaitedBodies;
 pub(crate) use self::own_receipts::{ReceiptSigner, signer};
 use self::parts::Outgoing;
-use self::subscription::Subscription;
+use self::subscription::{Replays, Subscription};
 pub(crate) use self::unshown::{MAX_NAMED, StandIns};
 pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
+use self::whole_copies::WholeCopies;
 use self::written::{Gap, GapQueue};
 use crate::camp::election;
 use crate::camp::sealing::LEAN_SEAL;
@@ -71,14 +79,18 @@ const MAX_HELD_BACK: usize = 4096;
 #[derive(Default)]
 pub(crate) struct Hub {
     members: BTreeMap<LinkId, Member>,
+    /// Each member's link, by its device.
+    member_links: BTreeMap<DeviceId, LinkId>,
     pub keepers: BTreeSet<LinkId>,
     watchers: Watchers,
     recent_edits: RecentEdits,
     gaps: GapQueue,
-    /// Members with messages held back.
-    holding_back: BTreeSet<LinkId>,
+    unreleased: Unreleased,
+    whole_copies: WholeCopies,
     /// Members whose subscription waits for this log to catch up with their cache, and since when.
     parked: BTreeMap<LinkId, Millis>,
+    replays: Replays,
+    admission: Admission,
     /// The peers that have been given the waiting writes.
     holding_waiting: BTreeSet<LinkId>,
     ledger: Ledger,
@@ -106,11 +118,7 @@ struct Member {
     /// Its earlier runs whose last writes are no longer on its disk.
     forgotten: BTreeSet<floodline_record::Writer>,
     walker: bool,
-    /// The writes that the relay has sent it, and whose entries it has yet to be sent.
-    relayed: BTreeSet<UpdateId>,
     subscription: Subscription,
-    /// Messages that rest on parts of the log, each held back until enough keepers have those parts.
-    held_back: VecDeque<(VersionVector, ToMember)>,
     /// The notice that it was last sent of its own held-back writes.
     told_of_held_back: Option<floodline_api::HeldBack>,
     outgoing: Outgoing,
@@ -140,9 +148,7 @@ impl Member {
             smallest_refused: None,
             forgotten: BTreeSet::new(),
             walker: false,
-            relayed: BTreeSet::new(),
             subscription: Subscription::None,
-            held_back: VecDeque::new(),
             told_of_held_back: None,
             outgoing: Outgoing::default(),
             last_copies: HighWaterMarks::default(),
@@ -174,7 +180,7 @@ impl Hub {
 
     /// Whether a member that is about to be sent an entry has its body already.
     pub fn take_relayed(&mut self, id: LinkId, write: UpdateId) -> bool {
-        self.members.get_mut(&id).is_some_and(|member| member.relayed.remove(&write))
+        self.whole_copies.take(write, id)
     }
 
     pub fn is_keeper(&self, id: LinkId) -> bool {
@@ -195,7 +201,16 @@ impl Hub {
     }
 
     pub(crate) fn admit_self(&mut self, me: &Claims) {
-        self.members.insert(LOCAL, Member::new(me.device, me.role));
+        self.add_member(LOCAL, Member::new(me.device, me.role));
+    }
+
+    fn add_member(&mut self, id: LinkId, member: Member) {
+        self.member_links.insert(member.device, id);
+        self.members.insert(id, member);
+    }
+
+    fn link_to(&self, device: DeviceId) -> Option<LinkId> {
+        self.member_links.get(&device).copied()
     }
 
     pub(crate) fn dismiss_member(&mut self, cx: &mut Context, id: LinkId) {
@@ -203,8 +218,12 @@ impl Hub {
         self.relay.review_soon(cx);
         let Some(member) = self.members.remove(&id) else { return };
         self.watchers.forget(id);
-        self.holding_back.remove(&id);
+        self.admission.forget(id);
+        self.member_links.remove(&member.device);
+        self.unreleased.forget(id);
+        self.whole_copies.forget(id);
         self.parked.remove(&id);
+        self.replays.queued.remove(&id);
         self.ledger.forget(id, member.device);
         if member.holds_data {
             // The camp may be a copy short now.
@@ -240,10 +259,13 @@ impl Replica {
         let walker =
             is_from_abroad || reach.iter().any(|(camp, score)| Some(camp) != self.me.camp && score > own.to(camp));
         // A device that has started again may be heard from before its old link is known to be dead.
-        let stale = self.hub.neighbours().find(|(_, member)| member.device == device).map(|(id, _)| id);
-        stale.into_iter().for_each(|id| self.hang_up(id));
-        self.hub.members.insert(id, Member { holds_data, room, free_mb, walker, ..Member::new(device, role) });
+        self.hub.link_to(device).into_iter().for_each(|stale| self.hang_up(stale));
+        self.hub.add_member(id, Member { holds_data, room, free_mb, walker, ..Member::new(device, role) });
         self.send(id, ToMember::Remember(self.log.heads().of(device)));
+        // It would otherwise hand in again all that it has no position for.
+        for (write, _) in self.waiting.unplaced_from(device) {
+            self.links.send(&mut self.cx, id, ToMember::Taken(write, None));
+        }
         if walker {
             self.scores.learn(&reach, self.cx.now);
         }
@@ -257,6 +279,9 @@ impl Replica {
         // A walker that is too full to keep a log can still carry news across a border in transit.
         if holds_data || (walker && self.districts.is_divided()) {
             self.start_exchange(id, Shared::default());
+        }
+        if holds_data && !walker && !self.hub.is_keeper(id) {
+            self.hub.admission.enter(&mut self.cx, &mut self.links, id);
         }
         self.question_empty_pledgers();
         asking_writers::ask_writers_soon(&mut self.cx, &self.gossip);
@@ -282,7 +307,7 @@ impl Replica {
 
     pub(crate) fn serve(&mut self, id: LinkId, message: ToHub) -> Result<(), Fault> {
         let member = self.hub.members.get_mut(&id).ok_or(Fault::OutOfTurn)?;
-        if member.held_back.len() > MAX_HELD_BACK {
+        if self.hub.unreleased.count_for(id) > MAX_HELD_BACK {
             return Err(Fault::Overloaded);
         }
         match message {
@@ -354,15 +379,16 @@ impl Replica {
     pub(super) fn tell(&mut self, id: LinkId, message: ToMember) {
         if id == LOCAL {
             self.send(id, message);
-        } else if let Some(member) = self.hub.members.get_mut(&id) {
+        } else if self.hub.has_member(id) {
             let is_awaited = matches!(message, ToMember::Answer(_));
-            member.held_back.push_back((self.log.frontier().clone(), message));
-            self.hub.holding_back.insert(id);
+            self.hub.unreleased.push(id, self.log.frontier(), message);
             if is_awaited
                 && self.hub.keepers.iter().any(|&keeper| self.backlog_bytes(keeper) > holding_back::BUSY_BYTES)
             {
                 // A client is waiting. Loose entries go with their bodies and after older ones, but segments go first.
                 self.cx.timers.set(Timer::Seal, self.last_seal + LEAN_SEAL);
+            } else if self.hub.unreleased.are_keepers_far_behind() {
+                self.cx.timers.set(Timer::Seal, self.last_seal + holding_back::SEAL_WHEN_FAR_BEHIND);
             }
         }
     }

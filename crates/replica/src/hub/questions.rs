@@ -81,6 +81,10 @@ fn sources_of(disk: &dyn Disk, log: &IndexedLog, links: &Links) -> Vec<UpdateId>
 
 impl Replica {
     pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
+        if self.hub.replays.queued.contains(&id) {
+            // Somebody is waiting now.
+            self.retry_parked(true);
+        }
         let live = matches!(self.hub.subscription(id)?, Subscription::Live(_));
         if let (NO_REQUEST, Query::Search(search)) = (number, query) {
             let answer = take_repeated_search(&mut self.cx, &self.log, &mut self.fetch_requests, search);

@@ -13,10 +13,6 @@ impl Hub {
         (1..COPIES).contains(&holders.len()) && self.members.values().any(|it| !holders.contains(&it.device))
     }
 
-    pub(super) fn link_to(&self, device: DeviceId) -> Option<LinkId> {
-        self.members.iter().find(|(_, it)| it.device == device).map(|(&link, _)| link)
-    }
-
     /// The next member to ask. A fixed order keeps a writer's copies together, so that one pass can place them all.
     pub(super) fn next_holder(&self, copy: &Unpledged) -> Option<LinkId> {
         let holders = self.neighbours().filter(|(_, it)| {

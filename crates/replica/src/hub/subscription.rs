@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::link::fault::Fault;
 use crate::link::message::{Lack, Refresh, Subscribe, ToMember};
 use crate::link::{LOCAL, Links};
+use crate::log::Sought;
 use crate::log::indexed::IndexedLog;
 use crate::member::{FIRM_LEASES, Missed, rescue, with_subjects};
 use crate::storage::log_holes::Holes;
@@ -35,6 +36,10 @@ const IDLE_REFRESH: Millis = Millis::hours(6);
 const AFRESH_AFTER: Millis = Millis::minutes(2);
 /// One look at the parked subscriptions does for all the writes that are placed in this long.
 const RETRY_PARKED_AFTER: Millis = Millis::seconds(2);
+/// A cache that lacks more positions than this may have to wait, and share one reading of the log with others.
+const LONG_REPLAY: u64 = 2048;
+/// The pause after such a reading is a millisecond for this many positions, which is twice what a phone takes over them.
+const POSITIONS_PER_PAUSED_MS: u64 = 20;
 /// Bounds the memory for the records that all members' caches follow.
 pub(super) const MAX_WATCHED: usize = 1 << 20;
 /// The leases that a shelter, or a smaller hub, feeds before it holds members to even shares. They take its memory, and
@@ -83,11 +88,51 @@ pub(crate) fn missed(
     has: &HighWaterMarks,
     floor: &VersionVector,
 ) -> Option<Vec<Update>> {
-    let wanted: BTreeSet<_> = subscribe.records().chain(subscribe.lent.iter().copied()).collect();
-    match log.peer_meets(&subscribe.vector, floor) {
-        false => None,
-        true if wanted.is_empty() => Some(Vec::new()),
-        true => log.missed(disk, &subscribe.vector, &wanted, has, |_| true),
+    missed_by_each(disk, log, &[(subscribe, has)], floor).remove(0)
+}
+
+/// The same for several caches, in one reading of the log.
+fn missed_by_each(
+    disk: &dyn Disk,
+    log: &IndexedLog,
+    caches: &[(&Subscribe, &HighWaterMarks)],
+    floor: &VersionVector,
+) -> Vec<Option<Vec<Update>>> {
+    let wanted = caches.iter().map(|(cache, _)| {
+        let records = || BTreeSet::from_iter(cache.records().chain(cache.lent.iter().copied()));
+        log.peer_meets(&cache.vector, floor).then(records)
+    });
+    let wanted = Vec::from_iter(wanted);
+    let sought = caches.iter().zip(&wanted).filter_map(|(&(cache, had), records)| {
+        Some(Sought { cut: &cache.vector, records: records.as_ref().filter(|it| !it.is_empty())?, had })
+    });
+    let mut found = log.missed_by_each(disk, &Vec::from_iter(sought), |_| true).into_iter();
+    wanted.iter().map(|it| if it.as_ref()?.is_empty() { Some(Vec::new()) } else { found.next()? }).collect()
+}
+
+/// How many of the log's positions a cache lacks.
+fn lag(log: &IndexedLog, cache: &Subscribe) -> u64 {
+    log.vector().iter().map(|(stream, n)| u64::from(n.saturating_sub(cache.vector.get(stream)))).sum()
+}
+
+/// The members that have to wait for a reading of the log. When a camp changes hubs they all subscribe within seconds,
+/// and a reading for each would leave the hub no time for anything else.
+#[derive(Default)]
+pub(super) struct Replays {
+    pub queued: BTreeSet<LinkId>,
+    next: Millis,
+}
+
+impl Replays {
+    /// Returns whether the member has been queued.
+    fn defer(&mut self, cx: &mut Context, log: &IndexedLog, id: LinkId, cache: &Subscribe) -> bool {
+        let must_wait =
+            cx.now < self.next && id != LOCAL && (self.queued.contains(&id) || lag(log, cache) > LONG_REPLAY);
+        if must_wait {
+            self.queued.insert(id);
+            cx.timers.set(Timer::Parked, self.next);
+        }
+        must_wait
     }
 }
 
@@ -140,8 +185,7 @@ impl Hub {
 
     /// An edit can get here before its record's create, and so before the creator has asked for that to be watched.
     fn unwatching_creator(&self, log: &IndexedLog, record: RecordId) -> Option<LinkId> {
-        let mut members = log.is_early(record).then(|| self.members.iter())?;
-        let (&id, _) = members.find(|(_, member)| member.device == record.writer.device)?;
+        let id = log.is_early(record).then(|| self.link_to(record.writer.device))??;
         (!self.watchers.contains(&(record, id))).then_some(id)
     }
 
@@ -219,8 +263,14 @@ impl Replica {
         }
         let Subscription::None = self.hub.subscription(id)? else { return Err(Fault::OutOfTurn) };
         self.send(id, ToMember::Subscribed(crate::storage::rows::fingerprint(&subscribe)));
-        self.try_subscription(id, subscribe);
+        if self.hub.replays.defer(&mut self.cx, &self.log, id, &subscribe) {
+            self.hub.parked.insert(id, self.cx.now);
+            *self.hub.subscription(id)? = Subscription::Parked(subscribe);
+        } else {
+            self.try_subscriptions(vec![(id, subscribe)]);
+        }
         if !self.waiting.is_empty() {
+            self.waiting.runs.note_change(self.hub.members[&id].device);
             self.districts.tell_of_held_back_soon(&mut self.cx);
         }
         Ok(())
@@ -240,12 +290,27 @@ impl Replica {
             || (is_ready && subscribe.past.as_ref().is_some_and(|past| past.is_in(&self.log)))
     }
 
-    fn try_subscription(&mut self, id: LinkId, mut subscribe: Subscribe) {
-        let is_sure = is_sure_of(&mut self.cx, &self.log, &mut self.links, id, &subscribe.beyond);
-        let may_replay = is_sure && includes(&self.log, &subscribe);
-        let updates = may_replay
-            .then(|| missed(&*self.cx.disk, &self.log, &subscribe, &subscribe.own, &self.log.floor().clone()))
-            .flatten();
+    fn try_subscriptions(&mut self, subscriptions: Vec<(LinkId, Subscribe)>) {
+        let (mut verdicts, mut replayed) = (Vec::new(), Vec::new());
+        for (id, subscribe) in &subscriptions {
+            self.hub.replays.queued.remove(id);
+            let is_sure = is_sure_of(&mut self.cx, &self.log, &mut self.links, *id, &subscribe.beyond);
+            let may_replay = is_sure && includes(&self.log, subscribe);
+            verdicts.push((is_sure, may_replay));
+            replayed.extend(may_replay.then_some((subscribe, &subscribe.own)));
+        }
+        let lags = replayed.iter().map(|(cache, _)| lag(&self.log, cache));
+        if let Some(lag) = lags.max().filter(|&lag| lag > LONG_REPLAY) {
+            self.hub.replays.next = self.cx.now + Millis(lag / POSITIONS_PER_PAUSED_MS).min(RETRY_PARKED_AFTER);
+        }
+        let mut found = missed_by_each(&*self.cx.disk, &self.log, &replayed, self.log.floor()).into_iter();
+        for ((id, subscribe), (is_sure, may_replay)) in subscriptions.into_iter().zip(verdicts) {
+            let updates = may_replay.then(|| found.next()).flatten().flatten();
+            self.try_subscription(id, subscribe, is_sure, updates);
+        }
+    }
+
+    fn try_subscription(&mut self, id: LinkId, mut subscribe: Subscribe, is_sure: bool, updates: Option<Vec<Update>>) {
         // A member that asks for a copy of a record may be unable to apply a stand-in that has no advice.
         let is_unusable = |update: &Update| {
             update.lacks_advice()
@@ -333,20 +398,24 @@ impl Replica {
 
     /// The log has grown, or copies have come, so parked subscriptions may be able to start.
     pub(crate) fn retry_parked(&mut self, copies_too: bool) {
+        let mut due = Vec::new();
         for id in self.hub.parked.clone().into_keys() {
             let Some(Subscription::Parked(parked)) = self.hub.members.get(&id).map(|member| &member.subscription)
             else {
                 continue;
             };
             let worth_trying = copies_too
-                || (self.could_serve(id, parked) && (!parked.needs_copies || parked.records().next().is_none()));
+                || (self.could_serve(id, parked)
+                    && (!parked.needs_copies || parked.records().next().is_none())
+                    && !self.hub.replays.defer(&mut self.cx, &self.log, id, parked));
             if worth_trying
                 && let Ok(slot) = self.hub.subscription(id)
                 && let Subscription::Parked(parked) = std::mem::replace(slot, Subscription::None)
             {
-                self.try_subscription(id, parked);
+                due.push((id, parked));
             }
         }
+        self.try_subscriptions(due);
     }
 
     pub(crate) fn copies_arrived(&mut self, records: &[RecordId]) {
@@ -421,16 +490,16 @@ impl Replica {
         }
         due.into_iter().for_each(|id| self.refresh(id));
         // A member's own writes are part of its past, and are placed only after it has subscribed.
-        let mut parked = self.hub.parked.keys().filter_map(|id| self.hub.members.get(id));
-        if parked.any(|member| updates.iter().any(|update| update.id.writer.device == member.device)) {
+        let mut writers = updates.iter().filter_map(|update| self.hub.link_to(update.id.writer.device));
+        if !self.hub.parked.is_empty() && writers.any(|id| self.hub.parked.contains_key(&id)) {
             self.cx.timers.set(Timer::Parked, self.cx.now + RETRY_PARKED_AFTER);
         }
     }
 
     /// Refreshes the members for which something has gathered, and the rest too if `all` or if it has been long.
     pub(crate) fn refresh_members(&mut self, all: bool) {
-        let due = self.hub.members.iter().filter(|(_, member)| match &member.subscription {
-            Subscription::Live(feed) if member.held_back.is_empty() => {
+        let due = self.hub.members.iter().filter(|&(&id, member)| match &member.subscription {
+            Subscription::Live(feed) if self.hub.unreleased.count_for(id) == 0 => {
                 all || !feed.gathered.is_empty()
                     || !feed.owed.is_empty()
                     || self.cx.now - feed.refreshed >= IDLE_REFRESH

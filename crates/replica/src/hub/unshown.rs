@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use floodline_api::HeldBack;
 use floodline_disk::{Disk, Table};
-use floodline_record::{DeviceId, Update, UpdateId};
+use floodline_record::{DeviceId, Update, UpdateId, Writer};
 
 use super::waiting::Wait;
 use crate::client::authority::is_trusted_shelter;
@@ -20,6 +20,7 @@ use crate::log::Handed;
 use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
 use crate::storage::rows::Rows;
+use crate::version::Stream;
 
 const KEY: &[u8] = b"stand-in ";
 /// A notice names this many devices at most.
@@ -64,12 +65,6 @@ fn is_held_back(log: &IndexedLog, id: UpdateId, wait: &Wait) -> bool {
     !log.heads().has(id) && !intake::has_past_of(log, id, wait)
 }
 
-/// The updates that a write names as its past. Each implies its writer's earlier ones.
-fn named_past(id: UpdateId, wait: &Wait) -> impl Iterator<Item = UpdateId> {
-    let previous = (!wait.is_first).then(|| UpdateId { seq: id.seq - 1, ..id });
-    wait.seen.updates.lasts().chain(wait.after).chain(previous).chain(wait.replaces.iter().copied())
-}
-
 impl Hub {
     /// A phone that has come from another district may wait days, and cannot tell what its new camp lacks.
     /// So each member is told whenever its notice changes or ends.
@@ -77,9 +72,15 @@ impl Hub {
         &mut self,
         cx: &mut Context,
         links: &mut Links,
+        changed: Option<BTreeSet<DeviceId>>,
         notice_for: impl Fn(DeviceId) -> Option<HeldBack>,
     ) {
-        for (&link, member) in self.members.iter_mut().filter(|(link, _)| **link != LOCAL) {
+        let due: Vec<_> = match changed {
+            Some(devices) => devices.into_iter().filter_map(|device| self.link_to(device)).collect(),
+            None => self.members.keys().copied().collect(),
+        };
+        for link in due.into_iter().filter(|&link| link != LOCAL) {
+            let Some(member) = self.members.get_mut(&link) else { continue };
             let notice = notice_for(member.device);
             if member.told_of_held_back != notice {
                 member.told_of_held_back.clone_from(&notice);
@@ -136,19 +137,6 @@ impl Waiting {
         ordered
     }
 
-    /// The devices that wrote or placed what a write lacks, apart from other writes that are held back here.
-    fn awaited_by(
-        &self,
-        log: &IndexedLog,
-        membership: &Membership,
-        id: UpdateId,
-        wait: &Wait,
-    ) -> impl Iterator<Item = DeviceId> {
-        let missing = named_past(id, wait).filter(|&id| !log.heads().has(id) && !self.has_unplaced(id));
-        let streams = wait.seen.base.iter().filter(|&(stream, n)| log.known(stream) < n);
-        missing.map(|id| id.writer.device).chain(streams.map(|(stream, _)| membership.signer_of(stream)))
-    }
-
     /// It leaves out the writes that have been written again, since what they said is now shown.
     pub(crate) fn held_back(
         &self,
@@ -156,36 +144,67 @@ impl Waiting {
         stand_ins: &StandIns,
         membership: &Membership,
     ) -> Option<HeldBack> {
-        self.notice(self.held_back_waits(log), log, stand_ins, membership)
+        self.notice(self.runs.writers(None), log, stand_ins, membership)
     }
 
     /// The same notice, of one device's writes alone.
     pub(crate) fn held_back_from(
         &self,
-        writer: DeviceId,
+        device: DeviceId,
         log: &IndexedLog,
         stand_ins: &StandIns,
         membership: &Membership,
     ) -> Option<HeldBack> {
-        let waits = self.unplaced_from(writer).filter(|&(id, wait)| is_held_back(log, id, wait));
-        self.notice(waits, log, stand_ins, membership)
+        self.notice(self.runs.writers(Some(device)), log, stand_ins, membership)
     }
 
-    fn notice<'a>(
-        &'a self,
-        waits: impl Iterator<Item = (UpdateId, &'a Wait)>,
+    pub(crate) fn note_updates(&mut self, updates: &[&Arc<Update>]) {
+        self.runs.note_updates(updates.iter().map(|update| &***update));
+    }
+
+    /// The devices whose notices may have changed since the last call, or nothing if anybody's may have.
+    pub(crate) fn take_changed(&mut self, log: &IndexedLog, own: Stream) -> Option<BTreeSet<DeviceId>> {
+        self.runs.take_changed(log.vector().total() - u64::from(log.vector().get(own)))
+    }
+
+    /// The first and the last of a writer's held-back writes, and how many there are. Once one of its writes is held back,
+    /// so are all its later ones.
+    fn held_back_run(&self, log: &IndexedLog, writer: Writer) -> Option<(UpdateId, UpdateId, u64)> {
+        let mut unplaced = self.unplaced_by(writer).enumerate();
+        let (ready, (first, _)) = unplaced.find(|&(_, (id, wait))| is_held_back(log, id, wait))?;
+        Some((first, self.unplaced_by(writer).next_back()?.0, self.runs.get(writer)?.count - ready as u64))
+    }
+
+    fn notice(
+        &self,
+        writers: impl Iterator<Item = Writer>,
         log: &IndexedLog,
         stand_ins: &StandIns,
         membership: &Membership,
     ) -> Option<HeldBack> {
-        let (mut left, mut awaited) = (Vec::from_iter(waits), BTreeSet::new());
-        let mut met: BTreeSet<_> = left.iter().map(|&(id, _)| id).collect();
-        let writes = met.iter().filter(|&&id| stand_ins.get(id).is_none()).count() as u64;
-        while let Some((id, wait)) = left.pop() {
-            awaited.extend(self.awaited_by(log, membership, id, wait));
-            // It also waits for all that the held-back writes in its past wait for.
-            let earlier = named_past(id, wait).filter(|&earlier| !log.heads().has(earlier) && met.insert(earlier));
-            left.extend(earlier.filter_map(|earlier| Some((earlier, self.unplaced_wait(earlier)?))));
+        let own = BTreeSet::from_iter(writers);
+        let (mut left, mut met) = (Vec::from_iter(own.iter().copied()), own.clone());
+        let (mut writes, mut awaited) = (0, BTreeSet::new());
+        while let Some(writer) = left.pop() {
+            let Some(((first, last, count), run)) = self.held_back_run(log, writer).zip(self.runs.get(writer)) else {
+                continue;
+            };
+            if own.contains(&writer) {
+                writes +=
+                    count - stand_ins.0.range(first..=last).filter(|&(&id, _)| self.has_unplaced(id)).count() as u64;
+            }
+            let previous = UpdateId { seq: first.seq.saturating_sub(1), ..first };
+            let follows_on = self.is_first(first) || log.heads().has(previous) || self.has_unplaced(previous);
+            awaited.extend((!follows_on || u64::from(last.seq - first.seq) >= count).then_some(writer.device));
+            let streams = run.past.base.iter().filter(|&(stream, n)| log.known(stream) < n);
+            awaited.extend(streams.map(|(stream, _)| membership.signer_of(stream)));
+            for past in run.past.updates.lasts().filter(|&past| !log.heads().has(past)) {
+                match self.has_unplaced(past) {
+                    // It also waits for all that the held-back writes in its past wait for.
+                    true => left.extend(met.insert(past.writer).then_some(past.writer)),
+                    false => _ = awaited.insert(past.writer.device),
+                }
+            }
         }
         let waits_for = awaited.into_iter().take(MAX_NAMED).map(|device| membership.name(device));
         (writes > 0).then(|| HeldBack { writes, waits_for: waits_for.collect() })
@@ -196,7 +215,6 @@ impl Waiting {
 mod tests {
     use floodline_api::{Create, Kind};
     use floodline_fleet::Role::{Handheld, Shelter};
-    use floodline_record::Writer;
     use serde_json::json;
 
     use super::*;

@@ -1,6 +1,6 @@
 //! Writes that cannot be placed yet, and who else holds them meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use floodline_disk::{Disk, Table};
@@ -8,6 +8,8 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
+use super::runs::Runs;
+use super::whole_copies::Progress;
 use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::camp::discovery::Hearing;
 use crate::camp::election::Duty;
@@ -21,7 +23,7 @@ use crate::hub::{Hub, intake};
 use crate::index::Mentions;
 use crate::link::Links;
 use crate::link::fault::Fault;
-use crate::link::message::{Awaited, Bond, Message, SyncMessage};
+use crate::link::message::{Awaited, Bond, Message, SyncMessage, ToMember};
 use crate::log::indexed::IndexedLog;
 use crate::log::{Handed, Log, Segment};
 use crate::member::STUCK_AFTER;
@@ -35,6 +37,8 @@ use crate::{LinkId, Millis, Replica};
 
 /// The most waiting writes that are passed on in one contact.
 const MAX_PASSED_BYTES: u64 = 2 << 20;
+/// So that each part of a list of waiting writes is one message.
+const MAX_LISTED: usize = 1 << 13;
 /// A write that has waited this long may wait for good, so it spreads to every shelter and vehicle.
 const SPREAD_AFTER: Millis = Millis::hours(24);
 /// In a divided fleet, a phone that has been posted to another district often waits days for the news that it had seen.
@@ -43,6 +47,10 @@ const SPREAD_AFTER_IF_DIVIDED: Millis = Millis::hours(10 * 24);
 /// Whole writes that cannot be placed yet, because their writer has seen things that this log has not.
 pub(crate) struct Waiting {
     writes: BTreeMap<UpdateId, Wait>,
+    /// Those that have a position.
+    placed: BTreeSet<UpdateId>,
+    /// The others, summed up.
+    pub(super) runs: Runs,
     /// Since the first tidying that found each without a position.
     unplaced_since: Waits<UpdateId>,
     /// How many have been taken in since this start.
@@ -101,7 +109,9 @@ impl Wait {
 
 impl Waiting {
     pub fn open(disk: &dyn Disk) -> Self {
-        let mut waiting = Self { writes: BTreeMap::new(), unplaced_since: Waits::open(disk, "dependencies"), taken: 0 };
+        let (writes, placed, runs) = Default::default();
+        let unplaced_since = Waits::open(disk, "dependencies");
+        let mut waiting = Self { writes, placed, runs, unplaced_since, taken: 0 };
         disk.each(Table::Waiting, &[], |_, row: Row| waiting.remember(row));
         waiting
     }
@@ -110,11 +120,15 @@ impl Waiting {
         self.writes.get(&id).is_some_and(|wait| wait.lane == Lane::Creates)
     }
 
+    pub(super) fn is_first(&self, id: UpdateId) -> bool {
+        self.writes.get(&id).is_some_and(|wait| wait.is_first)
+    }
+
     pub fn has_unplaced(&self, id: UpdateId) -> bool {
         self.unplaced_wait(id).is_some()
     }
 
-    pub(super) fn unplaced_wait(&self, id: UpdateId) -> Option<&Wait> {
+    fn unplaced_wait(&self, id: UpdateId) -> Option<&Wait> {
         self.writes.get(&id).filter(|wait| wait.position.is_none())
     }
 
@@ -123,8 +137,25 @@ impl Waiting {
     }
 
     fn remember(&mut self, Row { handed, position }: Row) {
-        self.writes.insert(handed.write.update.id, Wait { position, number: self.taken, ..Wait::of(&handed) });
+        let id = handed.write.update.id;
+        self.forget(id);
+        let wait = Wait { position, number: self.taken, ..Wait::of(&handed) };
+        match position {
+            Some(_) => _ = self.placed.insert(id),
+            None => self.runs.add(id, &wait),
+        }
+        self.writes.insert(id, wait);
         self.taken += 1;
+    }
+
+    /// Returns whether it was here.
+    fn forget(&mut self, id: UpdateId) -> bool {
+        let Some(wait) = self.writes.remove(&id) else { return false };
+        match wait.position {
+            Some(_) => _ = self.placed.remove(&id),
+            None => self.runs.remove(id),
+        }
+        true
     }
 
     pub fn put(&mut self, disk: &mut dyn Disk, handed: Handed, position: Option<Position>) {
@@ -147,7 +178,7 @@ impl Waiting {
     /// Returns whether it was here.
     pub fn remove(&mut self, disk: &mut dyn Disk, release: Release<UpdateId>) -> bool {
         let id = release.copy();
-        self.writes.remove(&id).inspect(|_| disk.delete(Table::Waiting, &id.to_key())).is_some()
+        self.forget(id).then(|| disk.delete(Table::Waiting, &id.to_key())).is_some()
     }
 
     /// The same, for a write that the log and the hold now have whole.
@@ -178,6 +209,11 @@ impl Waiting {
         self.writes.iter().filter(|(_, wait)| wait.position.is_none()).map(|(&id, wait)| (id, wait))
     }
 
+    pub(super) fn unplaced_by(&self, writer: Writer) -> impl DoubleEndedIterator<Item = (UpdateId, &Wait)> {
+        let its = self.writes.range(UpdateId { writer, seq: 0 }..=UpdateId { writer, seq: u32::MAX });
+        its.filter(|(_, wait)| wait.position.is_none()).map(|(&id, wait)| (id, wait))
+    }
+
     pub(super) fn unplaced_from(&self, device: DeviceId) -> impl Iterator<Item = (UpdateId, &Wait)> {
         let from = self.writes.range(UpdateId { writer: Writer { device, incarnation: 0 }, seq: 0 }..);
         let its = from.take_while(move |(id, _)| id.writer.device == device);
@@ -190,6 +226,9 @@ impl Waiting {
 
     pub fn note_time(&mut self, cx: &mut Context) {
         self.unplaced_since.keep_only(cx, Vec::from_iter(self.unplaced_ids()));
+        // A run still names the pasts of its writes that have been given positions elsewhere.
+        self.runs = Runs::default();
+        self.writes.iter().filter(|(_, wait)| wait.position.is_none()).for_each(|(&id, wait)| self.runs.add(id, wait));
         for wait in self.writes.values_mut() {
             if wait.deferred_until.take_if(|until| *until <= cx.now).is_some() {
                 cx.timers.set(Timer::Review, cx.now);
@@ -256,9 +295,8 @@ impl Waiting {
 
     /// The writes that some hub has placed since.
     pub fn placed(&self) -> impl Iterator<Item = (UpdateId, BodyRange)> {
-        self.writes
-            .iter()
-            .filter_map(|(&id, wait)| Some((id, BodyRange { lane: wait.lane, span: wait.position?.into() })))
+        let waits = self.placed.iter().map(|&id| (id, &self.writes[&id]));
+        waits.filter_map(|(id, wait)| Some((id, BodyRange { lane: wait.lane, span: wait.position?.into() })))
     }
 
     /// The room that a keeper gets back by taking this segment, which has the whole of any write with no body.
@@ -305,15 +343,19 @@ impl Waiting {
     pub(crate) fn next_waiting(
         &self,
         disk: &dyn Disk,
-        duty: Duty,
+        (duty, hub): (Duty, &mut Hub),
         exchanges: &mut Exchanges,
         to: LinkId,
     ) -> Option<Message> {
         let due = &mut exchanges.get_mut(&to)?.waiting_due;
         // A write from another camp has its copies already, and would only fill this camp's handhelds.
-        let is_due = |id| self.has_unplaced(id) && !(duty == Duty::Hub && self.is_carried(id));
+        let is_due =
+            |id| self.has_unplaced(id) && !(duty == Duty::Hub && self.is_carried(id)) && !hub.whole_copies.has(id, to);
         let mut unplaced = std::iter::from_fn(|| due.pop_front()).filter(|&id| is_due(id));
         let handed = unplaced.find_map(|id| self.load(disk, id))?;
+        if hub.has_member(to) {
+            hub.whole_copies.note(handed.write.update.id, to, Progress::Sent);
+        }
         Some(SyncMessage::Waiting(Box::new(handed)).into())
     }
 }
@@ -369,43 +411,63 @@ impl Hub {
     }
 
     /// A waiting write is held by its camp's keepers, and by whomever a camp that has too few meets.
-    pub(super) fn would_hold(
+    pub(super) fn holders_of_waiting(
         &self,
         log: &IndexedLog,
         duty: Duty,
         links: &Links,
         exchanges: &Exchanges,
-        link: LinkId,
-    ) -> bool {
-        self.has_room_at(link)
-            && !exchanges.is_thin(link)
-            && (self.is_keeper(link)
-                || links.upstream == Some(link)
-                || self.is_short_of_keepers(log, duty, links, exchanges))
+    ) -> BTreeSet<LinkId> {
+        let peers: Vec<_> = match self.is_short_of_keepers(log, duty, links, exchanges) {
+            true => exchanges.keys().copied().collect(),
+            false => self.keepers.iter().copied().chain(links.upstream).collect(),
+        };
+        let is_able =
+            |&link: &LinkId| exchanges.contains_key(&link) && self.has_room_at(link) && !exchanges.is_thin(link);
+        peers.into_iter().filter(is_able).collect()
+    }
+
+    /// A member has listed the writes that wait on its disk. It is asked for those that do not wait here too.
+    pub(crate) fn note_kept(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+        waiting: &Waiting,
+        member: LinkId,
+        mut writes: Vec<UpdateId>,
+    ) {
+        for write in writes.extract_if(.., |write| waiting.has_unplaced(*write)) {
+            self.whole_copies.note(write, member, Progress::OnItsDisk);
+        }
+        if !writes.is_empty() {
+            links.send(cx, member, ToMember::Resend(writes));
+        }
     }
 }
 
 impl Replica {
-    /// Gives the waiting writes to each peer that should now hold them, and did not before.
+    /// Gives the waiting writes to each peer that should now hold them, and did not before. A hub has most of its
+    /// members' already, so it is only told which they are.
     pub(crate) fn pass_on_waiting(&mut self) {
-        let holders = self
-            .exchanges
-            .keys()
-            .copied()
-            .filter(|&link| self.hub.would_hold(&self.log, self.duty, &self.links, &self.exchanges, link))
-            .collect();
+        let holders = self.hub.holders_of_waiting(&self.log, self.duty, &self.links, &self.exchanges);
         let before = std::mem::replace(&mut self.hub.holding_waiting, holders);
         for to in self.hub.holding_waiting.difference(&before).copied().collect::<Vec<_>>() {
-            self.exchanges.pass_waiting_to(&self.waiting, to, self.waiting.unplaced().map(|(id, _)| id).collect());
+            let writes = Vec::from_iter(self.waiting.unplaced().map(|(id, _)| id));
+            if self.links.upstream == Some(to) {
+                writes.chunks(MAX_LISTED).for_each(|part| self.send_packed(to, SyncMessage::Keeping(part.to_vec())));
+            } else {
+                self.exchanges.pass_waiting_to(&self.waiting, to, writes);
+            }
         }
     }
 
-    /// The hub knows of nobody who holds these, so any that are kept here need another position.
+    /// The hub lacks these, or knows of nobody who holds them, so any that are kept here need a position from it.
     pub(crate) fn hand_in_waiting(&mut self, writes: &[UpdateId]) {
-        let placed = self.waiting.placed().map(|(id, _)| id);
-        let last_copies: Vec<_> = placed.filter(|id| writes.contains(id)).collect();
+        let last_copies = Vec::from_iter(writes.iter().copied().filter(|id| self.waiting.writes.contains_key(id)));
         for &id in &last_copies {
-            self.waiting.note_placed(&mut *self.cx.disk, id, None);
+            if !self.waiting.has_unplaced(id) {
+                self.waiting.note_placed(&mut *self.cx.disk, id, None);
+            }
         }
         match self.links.upstream.filter(|hub| self.exchanges.contains_key(hub)) {
             Some(hub) => self.exchanges.pass_waiting_to(&self.waiting, hub, last_copies),

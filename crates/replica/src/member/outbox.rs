@@ -456,6 +456,10 @@ impl Outbox {
         now: Millis,
     ) {
         self.unanswered.remove(&id);
+        if let Some(own) = self.writes.get(&id).filter(|_| position.is_none()) {
+            // The hub keeps it until it can be placed.
+            self.unsent.remove(&own.number);
+        }
         if let Some(own) = self.writes.get(&id).filter(|_| position.is_some()) {
             self.unplaced.remove(&own.number);
             self.parity.uncover(disk, own.number);

@@ -844,6 +844,7 @@ impl Replica {
             }
             // A writer may be waiting for this receipt, and the carrier may leave at any moment.
             let delay = if offer.urgency == Urgency::Custody { Millis(0) } else { Millis::seconds(4) };
+            let delay = delay.max(self.hub.receipt_delay(&self.exchanges, id));
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now + delay);
             self.send(id, SyncMessage::Got(load));
         }

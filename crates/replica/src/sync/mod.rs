@@ -696,6 +696,9 @@ impl Replica {
                 }
                 self.cx.timers.set(Timer::Seal, self.cx.now + SEAL_BATCHES_AFTER);
             }
+            SyncMessage::Keeping(writes) if self.hub.has_member(id) => {
+                self.hub.note_kept(&mut self.cx, &mut self.links, &self.waiting, id, writes)
+            }
             SyncMessage::Keeping(writes) => {
                 exchange.kept_by_peer = writes.into_iter().collect();
                 exchange.waiting_due.retain(|write| !exchange.kept_by_peer.contains(write));
@@ -926,7 +929,7 @@ impl Replica {
         if !exchange.waiting_due.is_empty() {
             return self
                 .waiting
-                .next_waiting(&*self.cx.disk, self.duty, &mut self.exchanges, id)
+                .next_waiting(&*self.cx.disk, (self.duty, &mut self.hub), &mut self.exchanges, id)
                 .or_else(|| self.next_bulk(id));
         }
         if !exchange.carried_due.is_empty() {

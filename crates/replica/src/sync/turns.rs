@@ -37,6 +37,11 @@ impl Exchange {
             || self.is_sending_writes(now)
     }
 
+    /// Whether the peer has summaries or bodies on their way, or has yet to say.
+    pub(crate) fn may_bring_more(&self) -> bool {
+        !self.peer_drained || self.loading.awaits_offer() || self.loading.backlog_bytes() > 0
+    }
+
     /// Whether the peer is sending what has not left its camp yet, or is a member that may be about to.
     fn has_first_copies(&self, now: Millis) -> bool {
         (self.bond == Bond::Aside && self.loading.awaits_offer())

@@ -8,12 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use floodline_record::{DeviceId, UpdateId};
 
-use super::{Due, FRESH_FOR, WINDOW_BYTES, cost};
+use super::{BULK_BYTES, Due, FRESH_FOR, WINDOW_BYTES, cost};
 use crate::Millis;
 
-/// A burst of this much is bulk, such as an import. It is left to the log, which compresses it in batches. A radio at an
-/// eighth of its speed carries half as much twice in 2 minutes, and at full speed the log needs well under a minute.
-const BULK_BYTES: u64 = 4 << 20;
 /// A fresh write may have to wait on the link behind this much of older ones. While fresh ones queue, no more are sent.
 const BACKGROUND_WINDOW_BYTES: u64 = 16 << 10;
 /// A pause of this long ends a burst, so the next write does not count as bulk.
@@ -102,6 +99,8 @@ pub(crate) struct Backlog {
     last_bulk: Option<Millis>,
     /// When the device joined its present hub.
     joined: Millis,
+    /// When its hub last had new holders to try.
+    invited: Millis,
     /// The hub found too few holders for the last write, so the next has nothing to gain by waiting for the log.
     pub is_log_failing: bool,
 }
@@ -150,8 +149,8 @@ impl Backlog {
         let spare = if self.urgent.requested_cost < WINDOW_BYTES { BACKGROUND_WINDOW_BYTES } else { 0 };
         let write = self.urgent.request_next(WINDOW_BYTES).or_else(|| self.background.request_next(spare))?;
         let (waited, is_urgent) = match write.age_if_urgent(now) {
-            // The log of a hub that the device has only just joined has had no chance to copy it.
-            Some(age) if write.was_deferred => (age.min(now - self.joined), true),
+            // The log has had no chance to copy it before those holders came.
+            Some(age) if write.was_deferred => (age.min(now - self.invited), true),
             Some(age) => (age, true),
             // The hub steps in only if the log stops making progress.
             None if self.is_log_failing => (FRESH_FOR, false),
@@ -202,6 +201,7 @@ impl Backlog {
     /// The hub may now have holders for the writes that it could not copy. A camp that is nearly full says so often, so
     /// only one old write is tried at first, and the rest follow for as long as a neighbour has room.
     pub fn retry(&mut self, now: Millis) {
+        self.invited = now;
         while let Some(newest) = self.deferred.last_entry().filter(|it| it.get().age_if_urgent(now).is_some()) {
             self.urgent.push(newest.remove());
         }

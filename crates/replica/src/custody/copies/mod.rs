@@ -38,6 +38,9 @@ pub(crate) const LONGEST_PAUSE: Millis = Millis::seconds(30);
 /// About this much may be unanswered between a writer and its hub, and between the hub and all holders. It fills the radio
 /// at a round trip of a quarter of a second, and is two seconds of a radio at an eighth of its speed.
 const WINDOW_BYTES: u64 = 64 << 10;
+/// A burst of this much is bulk, such as an import. It is left to the log, which compresses it in batches. A radio at an
+/// eighth of its speed carries half as much twice in 2 minutes, and at full speed the log needs well under a minute.
+const BULK_BYTES: u64 = 4 << 20;
 
 /// What a write takes on the radio, with its signature and its dependencies.
 const fn cost(bytes: u64) -> u64 {

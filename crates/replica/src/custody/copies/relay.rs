@@ -1,12 +1,15 @@
 //! A hub's part in copying writes: it serves each writer's window of requests, and the writers take turns.
 //!
 //! The log gets a short time to make the copies. After that the relay sends the write, whole, to just enough holders.
+//!
+//! The relay moves a backlog at a third of the log's speed, and takes the radio from the log to do so. So when the whole
+//! camp has a burst, the writers with the most are left to the log, for as long as it gets on with them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_record::{DeviceId, UpdateId};
 
-use super::{Copying, Due, FRESH_FOR, LONGEST_PAUSE, WINDOW_BYTES, Wanted, cost};
+use super::{BULK_BYTES, Copying, Due, FRESH_FOR, LONGEST_PAUSE, WINDOW_BYTES, Wanted, cost};
 use crate::context::Context;
 use crate::custody::COPIES;
 use crate::link::LOCAL;
@@ -33,6 +36,8 @@ const MAX_REQUESTS_A_WRITER: usize = 2 * (WINDOW_BYTES / cost(0)) as usize + 2;
 const MAX_RECENT_POSITIONS: usize = 64;
 /// The writes that are kept in memory, for all writers. Any other is fetched from its writer when its turn comes.
 const MAX_KEPT_BYTES: u64 = 4 << 20;
+/// A write is fetched only when less than this is ahead of it in turn, so the next ones come while the last are sent on.
+const FETCH_AHEAD_BYTES: u64 = 4 * WINDOW_BYTES;
 
 /// A device that could take a copy.
 #[derive(Clone, Copy)]
@@ -54,6 +59,10 @@ struct Request {
     whole: Option<Box<Handed>>,
     /// Its writer is sending it.
     is_coming: bool,
+    /// When its writer was asked for it. Room is set aside for it from then on.
+    fetched: Option<Millis>,
+    /// How many holders it had at the last review.
+    holders: usize,
     /// The devices that have answered, and whether each has the write.
     answers: BTreeMap<DeviceId, bool>,
     /// The hubs that have been asked to relay it, each with when, unless it has answered.
@@ -61,11 +70,11 @@ struct Request {
 }
 
 impl Request {
-    fn due(&self, is_log_paused: bool) -> Millis {
+    fn due(&self, is_log_paused: bool, log_progress: Millis) -> Millis {
         match self.is_urgent {
             true if is_log_paused => self.since,
             true => self.since + LOG_FIRST.0,
-            false => self.since + LOG_FIRST.1,
+            false => self.since.max(log_progress) + LOG_FIRST.1,
         }
     }
 
@@ -90,6 +99,14 @@ struct Writer {
     requests: BTreeMap<UpdateId, Request>,
     /// The writer with the lowest is served next.
     turn: u64,
+    /// It had more than its share of a burst. None of its writes is urgent until it has no requests left.
+    is_bulk: bool,
+}
+
+impl Writer {
+    fn urgent_cost(&self) -> u64 {
+        self.requests.values().filter(|it| it.is_urgent).map(|it| cost(it.write.bytes.into())).sum()
+    }
 }
 
 /// What a review found to do.
@@ -124,6 +141,8 @@ pub(crate) struct Relay {
     known_candidates: BTreeSet<LinkId>,
     /// The peers that have refused a write since they last said that they had room.
     refusing: BTreeSet<LinkId>,
+    /// When the log last gave another holder to a write that had waited in a backlog.
+    log_progress: Millis,
     paused_until: Millis,
     last_urgent: Millis,
     next_review: Millis,
@@ -150,13 +169,15 @@ impl Relay {
     pub fn take_request(&mut self, from: LinkId, mut write: Wanted, due: Due, now: Millis) {
         let mut recent = self.recent_positions.get(&from).into_iter().flatten();
         write.position = recent.find(|(id, _)| *id == write.id).map(|&(_, position)| position).or(write.position);
-        let requests = &mut self.writers.entry(from).or_default().requests;
+        let Writer { requests, is_bulk, .. } = self.writers.entry(from).or_default();
         if requests.len() < MAX_REQUESTS_A_WRITER {
             requests.entry(write.id).or_insert(Request {
                 write,
                 since: now - due.waited.min(FRESH_FOR),
-                is_urgent: due.is_urgent,
+                is_urgent: due.is_urgent && !*is_bulk,
                 whole: None,
+                fetched: None,
+                holders: 0,
                 is_coming: due.is_coming,
                 answers: BTreeMap::new(),
                 forwarded: BTreeMap::new(),
@@ -169,7 +190,7 @@ impl Relay {
         let request = self.writers.get_mut(&from).and_then(|writer| writer.requests.get_mut(&handed.write.update.id));
         let Some(request) = request.filter(|request| request.whole.is_none()) else { return };
         (request.write, request.is_coming) = (Wanted::of(&handed.write, request.write.position), false);
-        if self.kept_bytes < MAX_KEPT_BYTES {
+        if self.kept_bytes < MAX_KEPT_BYTES || request.fetched.is_some() {
             self.kept_bytes += u64::from(request.write.bytes);
             request.whole = Some(Box::new(handed.clone()));
         }
@@ -256,6 +277,7 @@ impl Relay {
         let is_able = |it: &Candidate| !(silent.contains(&it.link) || (it.is_full && self.refusing.contains(&it.link)));
         let candidates: Vec<_> = candidates.iter().copied().filter(is_able).collect();
         self.invite_retries(&candidates, &mut review);
+        self.demote_burst();
 
         let (mut ready, mut finished, mut count) = (Vec::new(), Vec::new(), 0);
         for (&link, writer) in &mut self.writers {
@@ -267,8 +289,13 @@ impl Relay {
                 if request.is_urgent {
                     self.last_urgent = now;
                 }
-                let (id, due) = (request.write.id, request.due(now < self.paused_until));
                 let mut holders = holders(request.write, request.is_urgent);
+                let has_gained = (1..holders.len()).contains(&std::mem::replace(&mut request.holders, holders.len()));
+                let is_logs_work = request.answers.is_empty() && !request.is_urgent;
+                if has_gained && is_logs_work && now - request.since >= LOG_FIRST.0 {
+                    self.log_progress = now;
+                }
+                let (id, due) = (request.write.id, request.due(now < self.paused_until, self.log_progress));
                 holders.extend(request.answers.iter().filter(|(_, has_it)| **has_it).map(|(&device, _)| device));
                 if holders.len() >= COPIES {
                     finished.push((link, id, holders));
@@ -302,6 +329,18 @@ impl Relay {
         // A review takes a few microseconds for each request.
         self.next_review = now + Millis(count / 32);
         review
+    }
+
+    /// The rule that makes one writer's burst bulk, for the whole camp. A writer with a few sightings keeps its urgency.
+    fn demote_burst(&mut self) {
+        let total: u64 = self.writers.values().map(|it| if it.is_bulk { BULK_BYTES } else { it.urgent_cost() }).sum();
+        if total >= BULK_BYTES {
+            let share = BULK_BYTES / 4 / self.writers.len() as u64;
+            for writer in self.writers.values_mut().filter(|it| it.requests.len() > 1 && it.urgent_cost() > share) {
+                writer.is_bulk = true;
+                writer.requests.values_mut().for_each(|request| request.is_urgent = false);
+            }
+        }
     }
 
     fn review_pause(&mut self, now: Millis, review: &mut Review) {
@@ -349,19 +388,22 @@ impl Relay {
     ) {
         let in_flight = self.unanswered.iter().filter(|((to, _), _)| !silent.contains(to));
         let mut in_flight: u64 = in_flight.map(|(_, &(_, cost))| cost).sum();
+        let mut ahead = 0;
         for (turn, link, id, holders) in ready {
             review.again_by(now + LOG_FIRST.0);
             let writer = self.writers.get_mut(&link).expect("a request that is ready is not finished");
             let request = writer.requests.get_mut(&id).expect("a request that is ready is not finished");
+            let cost = cost(request.write.bytes.into());
             match &request.whole {
-                None if request.is_coming || self.kept_bytes >= MAX_KEPT_BYTES => {}
-                None => {
-                    request.is_coming = true;
+                // A writer that has hung does not hold up the others.
+                None if request.is_coming && request.fetched.is_none_or(|at| now - at >= ANSWER_WITHIN) => {}
+                None if !request.is_coming && ahead < FETCH_AHEAD_BYTES && self.kept_bytes < 2 * MAX_KEPT_BYTES => {
+                    (request.is_coming, request.fetched, ahead) = (true, Some(now), ahead + cost);
                     review.messages.push((link, Copying::Fetch(id)));
                 }
-                Some(_) if in_flight >= WINDOW_BYTES => {}
+                None => ahead += cost,
+                Some(_) if in_flight >= WINDOW_BYTES => ahead += cost,
                 Some(whole) => {
-                    let cost = cost(request.write.bytes.into());
                     for to in holders {
                         in_flight += cost;
                         self.unanswered.insert((to, id), (now, cost));
