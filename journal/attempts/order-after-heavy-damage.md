@@ -1,7 +1,7 @@
 # Five attempts at the bugs that heavy damage leaves
 
-[The patch](order-after-heavy-damage.patch) applies to commit `12e8f139`. Each attempt is behind a name in the environment variable `TRY`, so that one build compares them. None was kept.
-Each was run against the 100 tests under `repair::` in `floodline-replica`, one of which the patch adds.
+Each attempt was behind a name in the environment variable `TRY`, so that one build compared them. `traces` has since been kept, and `in-place` with a real bound. [The patch](order-after-heavy-damage.patch) now has only `own-writes`, finished.
+Each was run against the 100 tests under `repair::` in `floodline-replica`, one of them new.
 
 | `TRY` | bug | rule | result |
 | --- | --- | --- | --- |
@@ -13,7 +13,12 @@ Each was run against the 100 tests under `repair::` in `floodline-replica`, one 
 
 With `own-writes`, `traces` and `in-place` together, 230 hostile worlds (`--harm two-losses`, seeds from 7000000) kept every promise. Of the 50 other stories that damage a disk, 49 were played without error and one ran out of time on a busy machine.
 
-`own-writes` is the one to finish. Its cost has not been measured: if a write that was made in company is lost before any peer has it, every later write of that device should be held back until `floodline carry-on`. That needs a story of its own, and the sweep of 2,000 worlds.
-`in-place` spends the reserve that protects commits, and its eighth is a guess at how much the log's other rows grow. It needs a real bound.
+## What `own-writes` costs
 
-Nothing new was tried for [the write on a twice-damaged truck](../bugs/whole-write-stays-on-a-damaged-truck.md) or [writes behind a lost update](../bugs/writes-behind-a-lost-update-stay-put.md). The simulator's truncation takes the last tables first, and `Pasts` is the last. A second copy in an earlier table could pass the story for that reason alone.
+With the patch, the bug's test and the story `truncated-phone-writes-without-its-past` pass, and the 51 other stories that damage a disk end as before.
+The patch's second test plays the cost. A laptop loses an edit that it made with a peer in range, and that the peer never got. No other shelter shows its later writes until somebody runs `floodline carry-on`.
+
+Hostile world 895 breaks `Arrives`, `Identical`, `WholeAtThree` and `Running` with the patch, and keeps every promise without it. A shelter there edits a record just before its only phone leaves and its disk is truncated. We take that edit to be what its later writes wait for, but did not trace it.
+The checker leaves a repaired device's own writes out of the past that it remembers (`Repairs`), so it demands that those later writes arrive. Keeping the rule therefore needs a checker that demands their order and allows that wait, and a review of that change.
+
+The next thing to try is narrower: depend on a lost write only if a peer is known to have had it. `receipts` tried that, and why it failed is still not known.

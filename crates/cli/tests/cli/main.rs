@@ -10,6 +10,7 @@ mod enrolment;
 mod full_drives;
 mod keys;
 mod links;
+mod photos;
 #[path = "../../../lab/tests/desk/ports.rs"]
 mod ports;
 mod records;
@@ -18,6 +19,7 @@ mod rulings;
 mod running;
 mod same_answers;
 mod searching;
+mod secrets;
 mod site;
 mod store;
 mod stranded;

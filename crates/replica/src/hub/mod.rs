@@ -4,6 +4,8 @@ mod admission;
 pub(crate) mod asking_writers;
 #[cfg(test)]
 mod backlog_tests;
+#[cfg(test)]
+mod copied_tests;
 mod copying;
 mod entrusted;
 mod evidence;
@@ -260,6 +262,11 @@ impl Replica {
             is_from_abroad || reach.iter().any(|(camp, score)| Some(camp) != self.me.camp && score > own.to(camp));
         // A device that has started again may be heard from before its old link is known to be dead.
         self.hub.link_to(device).into_iter().for_each(|stale| self.hang_up(stale));
+        if !self.links.contains_key(&id) {
+            // It came through the old link, as it can if one folder runs on two devices. Nothing would ever dismiss a
+            // member that has no link, and as a keeper it would hold back every other member's answers.
+            return;
+        }
         self.hub.add_member(id, Member { holds_data, room, free_mb, walker, ..Member::new(device, role) });
         self.send(id, ToMember::Remember(self.log.heads().of(device)));
         // It would otherwise hand in again all that it has no position for.

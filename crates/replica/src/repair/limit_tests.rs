@@ -1,4 +1,4 @@
-//! What a device forgets with its disk, where only a session token still protects a client. Each test is expected to fail.
+//! What a device forgets with its disk. Where a test is expected to fail, only a session token protects a client.
 
 use floodline_disk::{Disk, MemoryDisk, Table};
 use floodline_fleet::Role::{self, Handheld, Shelter, Truck};
@@ -90,4 +90,20 @@ fn shows_a_write_before_its_writers_edit(is_edit_lost: bool) -> bool {
 fn known_bug_a_repaired_laptops_write_depends_on_its_own_lost_write_that_had_not_settled() {
     assert!(!shows_a_write_before_its_writers_edit(false), "it is shown before an intact edit");
     assert!(!shows_a_write_before_its_writers_edit(true), "it is shown before the lost edit");
+}
+
+#[test]
+fn a_laptop_whose_damage_took_every_trace_of_other_devices_waits_for_a_neighbour() {
+    let mut bed = Testbed::new(&[Shelter, Shelter]);
+    let ana = bed.create(LAPTOP, json!({ "name": "Ana Ruiz", "status": "missing" }));
+    bed.meet(LAPTOP, ABSENT);
+    bed.edit(ABSENT, ana, json!({ "set": { "status": "alive" } }));
+    bed.meet(LAPTOP, ABSENT);
+    assert_eq!(bed.read(LAPTOP, ana).unwrap().version.updates, 2);
+    let create = bed.devices[LAPTOP].cx.disk.keys(Table::Segments, &[]).remove(0);
+    bed.repair(LAPTOP, |table, key| table != Table::Segments || key != create);
+    bed.wait(Millis::minutes(1));
+    assert_eq!(bed.shown(LAPTOP, ana).map(|view| view.version.updates), None, "an older version is shown");
+    bed.meet(LAPTOP, ABSENT);
+    assert_eq!(bed.shown(LAPTOP, ana).map(|view| view.version.updates), Some(2));
 }
