@@ -224,7 +224,8 @@ impl Device {
         unsaved.apply_to(&self.folder.path, &mut store);
         restore_notices(&self.folder.path, &mut store).map_err(|error| failure_of(error.into()))?;
         let commits = GroupCommit::default();
-        let (mut replica, mut clients) = (self.open_replica(Box::new(commits.over(store)), false)?, Clients::default());
+        let (mut replica, mut clients) =
+            (self.open_replica(Box::new(commits.over(store, self.surroundings.pulse())), false)?, Clients::default());
         std::mem::take(unsaved).lower_flag(&self.folder.path, &mut replica).map_err(failure_of)?;
         loop {
             if let Err(failure) = self.turn(&mut replica, &mut clients, &commits) {

@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 use floodline_disk::{Disk, DiskError, Table};
 use floodline_store::Store;
 
+use crate::Pulse;
+
 /// Long enough for a hub's acknowledgement and its keepers' receipts to share a commit.
 const MAX_WAIT: Duration = Duration::from_secs(2);
 /// The replica sizes its steps by what one commit has room and memory for, so little may be added to one.
@@ -35,8 +37,8 @@ impl GroupCommit {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn over(&self, store: Store) -> impl Disk + use<> {
-        GroupedDisk { store, group: self.clone() }
+    pub fn over(&self, store: Store, pulse: Pulse) -> impl Disk + use<> {
+        GroupedDisk { store, group: self.clone(), pulse }
     }
 
     /// Commits in `work` may be put off. The caller must commit again before it lets out anything that rests on them.
@@ -56,11 +58,14 @@ impl GroupCommit {
 struct GroupedDisk {
     store: Store,
     group: GroupCommit,
+    pulse: Pulse,
 }
 
 impl Disk for GroupedDisk {
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
-        self.store.get(table, key)
+        let row = self.store.get(table, key);
+        self.pulse.beat();
+        row
     }
 
     fn scan(&self, table: Table, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
@@ -74,6 +79,7 @@ impl Disk for GroupedDisk {
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
         self.group.state().bytes += ROW_BYTES + key.len() + value.len();
         self.store.put(table, key, value);
+        self.pulse.beat();
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) {
@@ -117,7 +123,7 @@ mod tests {
             Store::open(folder.path(), Settings { cap: 1 << 24, syncing: Syncing::Simulated, key: Key([1; 32]) })
                 .unwrap()
         };
-        let mut disk = group.over(open());
+        let mut disk = group.over(open(), Pulse::default());
         disk.put(Table::State, b"row", &vec![1; bytes]);
         group.putting_off(|| disk.commit()).unwrap();
         then(&group, &mut disk);

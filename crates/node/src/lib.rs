@@ -45,7 +45,7 @@ pub use joining::{Code, Invitation, InviteError, JoinError, OpenInvitation, join
 pub use key_files::{read_fleet, write_fleet};
 pub use known_devices::{DeviceFilter, KnownDevice};
 pub use node::{Node, Setup, StartError};
-pub use surroundings::{Bell, Surroundings};
+pub use surroundings::{Bell, Pulse, Surroundings};
 
 /// Fresh randomness from the operating system.
 pub fn random<const N: usize>() -> [u8; N] {

@@ -1,5 +1,6 @@
 //! Where a device's time, beacons and links come from. It is all that differs between the field and the lab.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -36,6 +37,11 @@ pub trait Surroundings: Send {
         false
     }
 
+    /// The disk beats it whenever it has read or written a row.
+    fn pulse(&self) -> Pulse {
+        Pulse::default()
+    }
+
     /// How many numbered calls this turn must wait for. Only the lab numbers its calls.
     fn calls_due(&self) -> usize {
         0
@@ -56,6 +62,20 @@ pub trait Surroundings: Send {
     /// The disk has failed, and the replica with it. Its links and its beacon are void, and the one that is
     /// opened next has heard nothing.
     fn reset(&mut self, failure: &DiskError);
+}
+
+/// Shows other threads that a long turn is getting on with its work. Clones share their count.
+#[derive(Clone, Default)]
+pub struct Pulse(Arc<AtomicU64>);
+
+impl Pulse {
+    pub(crate) fn beat(&self) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(crate) fn count(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
 }
 
 /// Has the loop take another turn.

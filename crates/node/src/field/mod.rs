@@ -44,7 +44,7 @@ use self::ports::Ports;
 pub use self::reachability::Reachability;
 use self::unread::{Arrival, Unread};
 use self::watchdog::{Stopwatch, Watchdog};
-use crate::{Bell, Config, Handle, StartError, Surroundings};
+use crate::{Bell, Config, Handle, Pulse, StartError, Surroundings};
 
 /// Bounds the bytes that have been read and not yet taken by the replica's thread, at this many chunks.
 const MAX_REPORTS: usize = 32;
@@ -286,6 +286,10 @@ impl Surroundings for Field {
             }
         }
         self.reporter.bell.ring();
+    }
+
+    fn pulse(&self) -> Pulse {
+        self.watchdog.pulse.clone()
     }
 
     fn ignores_events(&self) -> bool {

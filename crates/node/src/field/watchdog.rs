@@ -1,19 +1,27 @@
 //! Withdraws the beacon of a device whose replica hangs, as it does on a drive that has stopped answering.
 //!
 //! Members cannot tell such a hub from a crowded radio, so they would wait over 20 seconds for it. The hub itself can tell.
+//! A turn that still reads or writes rows is only busy, and an election would add to its work.
 
 use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+use crate::Pulse;
+
 /// With the election that follows, a camp's searches are then back within 10 seconds.
 const LONGEST_TURN: Duration = Duration::from_secs(5);
+/// A turn goes on past that while its disk is heard from this often.
+const BEAT_WITHIN: Duration = Duration::from_secs(3);
+/// By then the members that were waiting for it have given up too.
+const LONGEST_BUSY_TURN: Duration = Duration::from_secs(20);
 
 pub type Beacon = Option<Vec<u8>>;
 
 pub struct Watchdog {
     stopwatch: Stopwatch,
+    pub pulse: Pulse,
     /// What the replica has asked to be announced.
     wanted: Beacon,
 }
@@ -50,12 +58,22 @@ impl Watchdog {
     /// Also returns its task, which must run on another thread than the replica's.
     pub fn new(announced: watch::Sender<Beacon>) -> (Self, impl Future<Output = ()>) {
         let (turn, mut turns) = watch::channel(None::<Instant>);
-        let watchdog = Self { stopwatch: Stopwatch { announced: announced.clone(), turn }, wanted: None };
+        let (stopwatch, pulse) = (Stopwatch { announced: announced.clone(), turn }, Pulse::default());
+        let watchdog = Self { stopwatch, pulse: pulse.clone(), wanted: None };
         let task = async move {
             while let Ok(Some(began)) = turns.wait_for(Option::is_some).await.map(|began| *began) {
-                sleep_until(began + LONGEST_TURN).await;
+                let mut due = began + LONGEST_TURN - BEAT_WITHIN;
+                sleep_until(due).await;
+                let mut beats = None;
+                while *turns.borrow() == Some(began)
+                    && beats.replace(pulse.count()) != beats
+                    && due < began + LONGEST_BUSY_TURN
+                {
+                    due += BEAT_WITHIN;
+                    sleep_until(due).await;
+                }
                 if withdraw_during(began, &turns, &announced) {
-                    tracing::warn!("this device has been busy for {LONGEST_TURN:?}, and its drive may be failing");
+                    tracing::warn!("this device has been busy for {:?}, and its drive may be failing", due - began);
                 }
                 _ = turns.wait_for(|&turn| turn != Some(began)).await;
             }
@@ -101,5 +119,26 @@ mod tests {
         }
         sleep(Duration::from_secs(60)).await;
         assert!(announced.borrow().is_some(), "an idle device has gone silent");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_turn_that_keeps_using_its_disk_is_taken_for_a_hang_only_when_it_stops_or_lasts_twenty_seconds() {
+        for (busy_s, expected_s) in [(0, 5), (9, 14), (60, 20)] {
+            let (sender, announced) = watch::channel(None);
+            let (mut watchdog, task) = Watchdog::new(sender);
+            tokio::spawn(task);
+            watchdog.announce(Some(vec![7]));
+            watchdog.stopwatch().start();
+            let mut second = 0;
+            sleep(Duration::from_millis(500)).await;
+            while announced.borrow().is_some() {
+                if second < busy_s {
+                    watchdog.pulse.beat();
+                }
+                sleep(Duration::from_secs(1)).await;
+                second += 1;
+            }
+            assert_eq!(second, expected_s);
+        }
     }
 }

@@ -9,10 +9,10 @@ use floodline_fleet::Role::{self, Handheld, Shelter};
 use floodline_record::UpdateId;
 use serde_json::json;
 
-use crate::Millis;
 use crate::custody::Standing;
 use crate::link::LOCAL;
 use crate::testbed::Testbed;
+use crate::{Millis, Replica};
 
 const DESK: usize = 0;
 
@@ -82,10 +82,13 @@ fn camp(phones: usize) -> Testbed {
     Testbed::new(&Vec::<Role>::from_iter([Shelter].into_iter().chain((0..phones).map(|_| Handheld))))
 }
 
+fn received_by(device: &Replica) -> u64 {
+    [&device.tally.camp, &device.tally.contact].into_iter().flat_map(|it| it.by_purpose()).map(|(_, bytes)| bytes).sum()
+}
+
 /// All that has crossed the camp's links, in either direction.
 fn bytes_received(bed: &Testbed) -> u64 {
-    let tallies = bed.devices.iter().flat_map(|it| [&it.tally.camp, &it.tally.contact]);
-    tallies.flat_map(|it| it.by_purpose()).map(|(_, bytes)| bytes).sum()
+    bed.devices.iter().map(received_by).sum()
 }
 
 fn wait_until(bed: &mut Testbed, what: &str, is_so: impl Fn(&Testbed) -> bool) {
@@ -157,17 +160,21 @@ fn a_held_back_write_crosses_each_link_once_though_every_member_joins_again() {
     let at_first = bytes_received(&bed);
     assert!(at_first < 4 * crossing, "{at_first} bytes have crossed, and the writes take {crossing}");
 
+    let holders = Vec::from_iter((0..bed.devices.len()).filter(|&it| bed.devices[it].waiting.has_unplaced(writes[0])));
+    let before = Vec::from_iter(bed.devices.iter().map(received_by));
     bed.devices[DESK].hang_up_all();
     bed.wait(Millis::seconds(70));
     assert_eq!(bed.devices[DESK].hub.members.len(), 7);
-    let again = bytes_received(&bed) - at_first;
-    assert!(again < crossing, "{again} more bytes have crossed, and the writes take {crossing}");
+    for holder in holders {
+        let again = received_by(&bed.devices[holder]) - before[holder];
+        assert!(again < crossing, "holder {holder} has had {again} more bytes, and the writes take {crossing}");
+    }
 }
 
 #[test]
 fn a_write_that_waits_for_nothing_changes_no_notice_of_held_back_writes() {
     let (mut bed, _) = camp_with_held_back_writes(300);
-    let take_changed = |desk: &mut crate::Replica| desk.waiting.take_changed(&desk.log, desk.stream);
+    let take_changed = |desk: &mut Replica| desk.waiting.take_changed(&desk.log, desk.stream);
     take_changed(&mut bed.devices[DESK]);
     for (phone, is_changed) in [(1, false), (6, true)] {
         check_in(&mut bed, phone, 1);

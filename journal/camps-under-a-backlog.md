@@ -1,0 +1,54 @@
+# Camps under a backlog
+
+## The problem
+
+When 200 phones came back to their laptop with 40,000 writes, nothing was custodied for minutes. We first measured what the earlier fixes
+([late news](bugs/late-news-collapsed-a-camp.md)) had left: at `818a355c` the laptop's log was still empty after 151 seconds.
+
+A tally of the bytes of each kind of message, and the radio's own counters, showed that no single part was slow. Five things fed each other.
+
+1. **The relay starved the log.** A lone phone's waiting writes counted as late as soon as the laptop came, so the phone relayed them one by one and paused
+   its log to do so. The laptop, which had joined that phone, could not catch up and take over. It became a repeater for the other 199 instead.
+2. **A backlog crossed as loose entries**, at 630 bytes and two signatures a write, and then crossed again by the relay.
+3. **200 TCP flows shared one radio.** Its queue grew to seconds, handshakes timed out, and 35 phones never joined. The laptop then dialled each of those as
+   another hub, and sent it the whole log.
+4. **The laptop signed a new receipt for each bundle, and sent it to every phone with a log.** A receipt names every stream, so that grew as the cube
+   of the camp. It took 15.5 MB of a run in which the writes took 3.7.
+5. **Waiting writes were sent again at every join**, and notices of them were computed whole at every write.
+
+## The design
+
+| rule | where |
+| --- | --- |
+| A device seals a backlog of its own before it joins a hub | `camp/election.rs` |
+| Members that bring logs send them eight at a time. The others wait with their bulk paused, and their fresh writes do not wait | `hub/admission.rs` |
+| A hub's receipt waits longer the more members it goes to, unless a contact needs it | `hub/admission.rs` |
+| When a camp's urgent writes come to 4 MB, those of the writers with more than their share are left to the log, for as long as it gets on with a backlog | `custody/copies/relay.rs` |
+| The relay fetches only what it is about to send, keeps all that it fetches, and takes a waiting write from its own disk | `custody/copies/relay.rs` |
+| The hub knows which member has which waiting write. A member lists its own when it joins, and only holders are told a position | `hub/whole_copies.rs` |
+| Notices of held-back writes come from one sum for each writer, and only those that may have changed are computed | `hub/runs.rs` |
+| One queue holds the messages that wait for the keepers. A member's evidence is merged as it leaves | `hub/holding_back.rs` |
+| Members that subscribe together share one reading of the log | `hub/subscription.rs` |
+| A turn that still reads or writes rows keeps its beacon, for up to 20 seconds | `node/src/field/watchdog.rs` |
+
+RESULTS
+
+## What was tried and lost
+
+- **A shelter that never joins a lone phone** would have hidden the first cause. But a laptop with an old disk learns of that from its first neighbour, and
+  gives its camp only 1.2 seconds to tell it. We mended the relay's clock instead.
+- **Walking only the held-back writes that lack more than their writer's previous one.** We guessed that those are few. In `fork --draft` most posted phones
+  edit records from their old district, so nearly every write is one, and notices still took 56% of the time.
+- **Not following a member's log until its turn** needs no pause. But the member then says that it has sent everything, and the hub asks for its writes again.
+
+## What is still so
+
+- A held-back write that depends on another writer's is said to wait for all that that writer's held-back writes wait for, even its later ones.
+- Sealing and decoding still run on the replica's thread. Each step is one segment of at most 2 MB, or one reading of the log.
+- A keeper that drops its link is replaced, and its successor is sent the waiting writes.
+- Every exchange is still looked at in every poll, which was 9% of a laptop's time among 200 phones.
+
+## Tests
+
+`hub/scaling_tests.rs` holds the bytes and the rows read for each write, at ten times the backlog and ten times the phones. It also counts repeats of waiting
+writes, and the segments that are read for members that return together.
