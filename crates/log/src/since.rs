@@ -13,6 +13,8 @@ use crate::Lane;
 /// One step of listing a device's writes stops after about this many items or records, or after reading this many updates.
 const MAX_LISTED_ITEMS: usize = 256;
 const MAX_LISTED_UPDATES: usize = 20_000;
+/// The fingerprints that a handheld keeps, in a quarter of a megabyte. It opens the other segments each time.
+const MAX_TOUCHED_ON_A_HANDHELD: usize = 1 << 16;
 
 /// The records that a segment creates and edits, as sorted fingerprints. A hub or a vehicle is asked about a few records
 /// by one cache after another, and opening every segment takes it seconds.
@@ -51,6 +53,11 @@ impl Touched {
             BTreeSet::from_iter(updates.map(|update| fingerprint(update.record()))).into_iter().collect()
         };
         Self { created: records(true), edited: records(false) }
+    }
+
+    /// The memory that it takes, in fingerprints.
+    fn len(&self) -> usize {
+        self.created.len() + self.edited.len() + size_of::<(Offset, Self)>() / size_of::<u32>()
     }
 
     /// A record has the id of its create. So a phone's own creates, which are most of what it asks about, open nothing.
@@ -241,12 +248,20 @@ impl Log {
             findings.push(Findings { covered, ..Findings::default() });
             unread.extend(lacked);
         }
+        let mut room = match self.handheld {
+            Some(_) => MAX_TOUCHED_ON_A_HANDHELD.saturating_sub(self.touched.borrow().values().map(Touched::len).sum()),
+            None => usize::MAX,
+        };
         for offset in unread {
             let Some(segment) = self.contents(disk, offset) else { continue };
             let item = &self.items[&offset];
-            // A handheld has no memory to spare, and a short log.
-            if sought.is_some() && item.sealed && self.handheld.is_none() {
-                self.touched.borrow_mut().entry(offset).or_insert_with(|| Touched::by(&segment));
+            if sought.is_some() && item.sealed && room > 0 {
+                let mut touched = self.touched.borrow_mut();
+                touched.entry(offset).or_insert_with(|| {
+                    let new = Touched::by(&segment);
+                    room = room.saturating_sub(new.len());
+                    new
+                });
             }
             let overlap = if self.cuts.is_empty() { Overlap::default() } else { Overlap::at(disk, offset) };
             let entries = segment.entries().zip(segment.camp_positions());

@@ -640,6 +640,7 @@ impl Replica {
             Timer::Recover => self.recover(),
             Timer::RecoveryRound => self.start_recovery_round(),
             Timer::ClearOutbox => self.clear_outbox(),
+            Timer::Parked if self.hub.replays.put_off(&mut self.cx) => {}
             Timer::Parked => self.retry_parked(true),
             Timer::Reclaim => self.reclaim_orphans(),
             Timer::Review => {

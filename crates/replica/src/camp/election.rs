@@ -104,7 +104,9 @@ pub(crate) fn reconsider(cx: &mut Context) {
 impl Replica {
     fn beacon(&self) -> Beacon {
         let (device, role, camp) = (self.me.device, self.me.role, self.me.camp);
-        let fit = role.is_vehicle() || !(self.is_full() || self.past.is_lagging(self.log.vector(), self.cx.now));
+        let has_lagged_since = |time| self.past.is_lagging(self.log.vector(), time);
+        let is_lagging = has_lagged_since(self.cx.now) && has_lagged_since(self.cx.now - self.hub.time_to_hand_over());
+        let fit = role.is_vehicle() || !(self.is_full() || is_lagging);
         let is_centre =
             |link: &Link| link.address.is_none() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
         let attended = if role.is_vehicle() { self.links.values().any(is_centre) } else { self.hub.has_members() };
@@ -148,6 +150,9 @@ impl Replica {
             Duty::Searching { until } => self.join_or_claim(until),
             Duty::Member { link, .. } => self.watch_hub(link),
             Duty::Hub | Duty::Carrier => {}
+        }
+        if self.past.is_lagging(self.log.vector(), self.cx.now) && self.duty == Duty::Hub && self.beacon().fit {
+            self.cx.timers.set(Timer::Duty, self.cx.now + Millis::seconds(1));
         }
         self.hearing.announce_membership(&mut self.cx, &self.membership, self.duty, &self.links);
         self.repeating.review(

@@ -20,6 +20,8 @@ const MAX_ADMITTED: usize = 8;
 const LONGEST_TURN: Millis = Millis::seconds(30);
 /// A hub's receipt goes to every member with a log, and grows with their number. It is put off this long for each.
 const RECEIPT_DELAY_PER_LOG: Millis = Millis(250);
+/// A change of hubs has every member join and subscribe again, which takes about this long for each of a crowd.
+const HANDOVER_PER_MEMBER: Millis = Millis(500);
 /// Pauses are renewed when this much of them is left.
 const RENEW_BEFORE: Millis = Millis::seconds(10);
 
@@ -63,10 +65,15 @@ impl Hub {
         !self.admission.queue.is_empty()
     }
 
+    /// How much longer than in a small camp a hub may take to catch up, before it is quicker to hand over to a keeper.
+    pub(crate) fn time_to_hand_over(&self) -> Millis {
+        Millis(HANDOVER_PER_MEMBER.0 * self.members.len().saturating_sub(MAX_ADMITTED) as u64).min(Millis::minutes(1))
+    }
+
     /// How long this device may wait before it publishes a receipt for a bundle from that peer. A member's writer is sent
     /// its own evidence at once, and a contact begins with a new receipt.
     pub(crate) fn receipt_delay(&self, exchanges: &Exchanges, from: LinkId) -> Millis {
-        let may_wait = self.has_member(from) && !self.is_walker(from) && !exchanges.has_contact();
+        let may_wait = self.has_member(from) && !self.is_walker(from);
         Millis(if may_wait { RECEIPT_DELAY_PER_LOG.0 * exchanges.len().saturating_sub(MAX_ADMITTED) as u64 } else { 0 })
     }
 

@@ -91,7 +91,7 @@ pub(crate) struct Hub {
     whole_copies: WholeCopies,
     /// Members whose subscription waits for this log to catch up with their cache, and since when.
     parked: BTreeMap<LinkId, Millis>,
-    replays: Replays,
+    pub replays: Replays,
     admission: Admission,
     /// The peers that have been given the waiting writes.
     holding_waiting: BTreeSet<LinkId>,

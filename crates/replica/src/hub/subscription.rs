@@ -40,6 +40,8 @@ const RETRY_PARKED_AFTER: Millis = Millis::seconds(2);
 const LONG_REPLAY: u64 = 2048;
 /// The pause after such a reading is a millisecond for this many positions, which is twice what a phone takes over them.
 const POSITIONS_PER_PAUSED_MS: u64 = 20;
+/// On a slower device, the pause is this many times as long as the reading took, up to that span.
+const PAUSE_PER_READING: (u64, Millis) = (3, Millis::seconds(10));
 /// Bounds the memory for the records that all members' caches follow.
 pub(super) const MAX_WATCHED: usize = 1 << 20;
 /// The leases that a shelter, or a smaller hub, feeds before it holds members to even shares. They take its memory, and
@@ -118,16 +120,40 @@ fn lag(log: &IndexedLog, cache: &Subscribe) -> u64 {
 /// The members that have to wait for a reading of the log. When a camp changes hubs they all subscribe within seconds,
 /// and a reading for each would leave the hub no time for anything else.
 #[derive(Default)]
-pub(super) struct Replays {
+pub(crate) struct Replays {
     pub queued: BTreeSet<LinkId>,
     next: Millis,
+    /// When the last long reading began, until the clock has moved on and shown how long it took.
+    began: Option<Millis>,
 }
 
 impl Replays {
+    fn note_reading(&mut self, cx: &mut Context, positions: u64) {
+        self.next = cx.now + Millis(positions / POSITIONS_PER_PAUSED_MS).min(RETRY_PARKED_AFTER);
+        self.began = Some(cx.now);
+        cx.timers.set(Timer::Review, cx.now + Millis(1));
+    }
+
+    fn note_time(&mut self, now: Millis) {
+        if let Some(began) = self.began.take_if(|began| *began < now) {
+            self.next = self.next.max(now + Millis((now - began).0 * PAUSE_PER_READING.0).min(PAUSE_PER_READING.1));
+        }
+    }
+
+    fn is_paused(&mut self, now: Millis) -> bool {
+        self.note_time(now);
+        now < self.next
+    }
+
+    /// Returns whether the next look at the parked subscriptions has been put off until the pause ends.
+    pub fn put_off(&mut self, cx: &mut Context) -> bool {
+        self.is_paused(cx.now).then(|| cx.timers.set(Timer::Parked, self.next)).is_some()
+    }
+
     /// Returns whether the member has been queued.
     fn defer(&mut self, cx: &mut Context, log: &IndexedLog, id: LinkId, cache: &Subscribe) -> bool {
         let must_wait =
-            cx.now < self.next && id != LOCAL && (self.queued.contains(&id) || lag(log, cache) > LONG_REPLAY);
+            self.is_paused(cx.now) && id != LOCAL && (self.queued.contains(&id) || lag(log, cache) > LONG_REPLAY);
         if must_wait {
             self.queued.insert(id);
             cx.timers.set(Timer::Parked, self.next);
@@ -301,7 +327,7 @@ impl Replica {
         }
         let lags = replayed.iter().map(|(cache, _)| lag(&self.log, cache));
         if let Some(lag) = lags.max().filter(|&lag| lag > LONG_REPLAY) {
-            self.hub.replays.next = self.cx.now + Millis(lag / POSITIONS_PER_PAUSED_MS).min(RETRY_PARKED_AFTER);
+            self.hub.replays.note_reading(&mut self.cx, lag);
         }
         let mut found = missed_by_each(&*self.cx.disk, &self.log, &replayed, self.log.floor()).into_iter();
         for ((id, subscribe), (is_sure, may_replay)) in subscriptions.into_iter().zip(verdicts) {
@@ -398,6 +424,7 @@ impl Replica {
 
     /// The log has grown, or copies have come, so parked subscriptions may be able to start.
     pub(crate) fn retry_parked(&mut self, copies_too: bool) {
+        self.hub.replays.note_time(self.cx.now);
         let mut due = Vec::new();
         for id in self.hub.parked.clone().into_keys() {
             let Some(Subscription::Parked(parked)) = self.hub.members.get(&id).map(|member| &member.subscription)

@@ -13,6 +13,9 @@ use crate::Millis;
 
 /// A fresh write may have to wait on the link behind this much of older ones. While fresh ones queue, no more are sent.
 const BACKGROUND_WINDOW_BYTES: u64 = 16 << 10;
+/// The log moves lighter writes in fewer bytes than the relay, since it seals many together. A heavier one gains more by
+/// crossing the radio twice, and not three times.
+const LIGHT_BYTES: u64 = 8 << 10;
 /// A pause of this long ends a burst, so the next write does not count as bulk.
 const BURST_GAP: Millis = Millis::seconds(2);
 
@@ -149,8 +152,10 @@ impl Backlog {
         let spare = if self.urgent.requested_cost < WINDOW_BYTES { BACKGROUND_WINDOW_BYTES } else { 0 };
         let write = self.urgent.request_next(WINDOW_BYTES).or_else(|| self.background.request_next(spare))?;
         let (waited, is_urgent) = match write.age_if_urgent(now) {
-            // The log has had no chance to copy it before those holders came.
-            Some(age) if write.was_deferred => (age.min(now - self.invited), true),
+            // The log had no chance to copy it before those holders came, and would take less of the radio.
+            Some(age) if write.was_deferred && write.cost < LIGHT_BYTES => (age.min(now - self.invited), true),
+            // The log of a hub that the device has only just joined has had no chance to copy it.
+            Some(age) if write.was_deferred => (age.min(now - self.joined), true),
             Some(age) => (age, true),
             // The hub steps in only if the log stops making progress.
             None if self.is_log_failing => (FRESH_FOR, false),

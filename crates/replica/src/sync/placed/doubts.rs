@@ -49,6 +49,8 @@ pub(crate) struct Doubts {
     open: BTreeMap<Key, Doubt>,
     /// For each peer, the positions up to which it has been asked about every doubt. `LOCAL` is for the hub's own log.
     asked: BTreeMap<LinkId, VersionVector>,
+    /// For each peer, the total of its vector when it was last asked, unless a doubt has been added since.
+    asked_at: BTreeMap<LinkId, u64>,
     /// The attestations that writers are to be sent with their next evidence.
     proofs: BTreeMap<Key, Arc<Attestation>>,
     verdicts: Vec<Verdict>,
@@ -67,6 +69,7 @@ impl Doubts {
 
     pub fn add(&mut self, writer: LinkId, write: UpdateId, position: Position, teller: DeviceId) {
         self.open.insert((position, writer, write), Doubt { teller, is_true: false, pressing_since: None });
+        self.asked_at.clear();
         self.asked.values_mut().for_each(|asked| asked.lower(position.stream, position.n.saturating_sub(1)));
     }
 
@@ -124,6 +127,9 @@ impl Doubts {
 
     /// The doubts within `vector` that have yet to be put to this peer.
     fn take_unasked(&mut self, peer: LinkId, vector: &VersionVector) -> Vec<Key> {
+        if self.open.is_empty() || self.asked_at.insert(peer, vector.total()) == Some(vector.total()) {
+            return Vec::new();
+        }
         let asked = |stream| self.asked.get(&peer).map_or(0, |asked| asked.get(stream));
         let grown = self.streams().filter(|&stream| asked(stream) < vector.get(stream));
         let spans = Vec::from_iter(grown.map(|it| Span { stream: it, first: asked(it) + 1, last: vector.get(it) }));
@@ -180,6 +186,7 @@ impl Doubts {
         if self.open.is_empty() {
             return self.asked.clear();
         }
+        self.asked_at.retain(|peer, _| *peer == LOCAL || exchanges.contains_key(peer));
         self.asked.retain(|peer, _| *peer == LOCAL || exchanges.contains_key(peer));
         for (&peer, exchange) in exchanges.iter().filter(|&(&peer, _)| !exchanges.is_thin(peer)) {
             let (mut keys, device) =
