@@ -49,7 +49,7 @@ pub use key_files::FleetFile;
 pub use keyring::Keyring;
 pub use known_devices::{DeviceFilter, KnownDevice};
 pub use node::{Node, Setup, StartError};
-pub use surroundings::{Bell, Surroundings};
+pub use surroundings::{Bell, Pulse, Surroundings};
 
 /// Fresh randomness from the operating system.
 pub fn random<const N: usize>() -> [u8; N] {
