@@ -1,18 +1,18 @@
 //! The index as its owner sees it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_record::RecordId;
 
-use crate::evidence::Population;
-use crate::likeness::{AGREEING_RANK, Likeness, Sought, THRESHOLD};
-use crate::pages::Pages;
+use crate::likeness::Likeness;
+use crate::pages::{Pages, mention_in};
 use crate::postings::{Block, Tail};
-use crate::query::{Reach, SAME_WORDS};
-use crate::shortlist::{InvertedIndex, SPARE_CANDIDATES, Shared, Shortlist, Shortlister, first_room};
-use crate::spelling::words;
+use crate::query::Reach;
+use crate::ranking::{Ranking, Reader};
+use crate::resident::Resident;
+use crate::shared::{Searcher, Shared};
+use crate::shortlist::InvertedIndex;
 use crate::superseded::{EVERY_FIELD, Superseded};
 use crate::vocabulary::Vocabulary;
 use crate::{Mention, Row, is_small};
@@ -21,9 +21,6 @@ use crate::{Mention, Row, is_small};
 const BLOCK_MENTIONS: (usize, usize) = (1 << 14, 1 << 16);
 /// The estimate for a name that shares just one of two words with the query is below this.
 const NEAR: f32 = 0.6;
-/// The postings cannot tell a likely name from a stranger's that shares one word with the query. So a search that has
-/// found too few names that agree reads up to this many further candidates.
-const MAX_FURTHER_CANDIDATES: usize = 1000;
 
 /// Keeps all its rows in `Table::Names`: about 35 bytes a mention, of which 9 are in memory too.
 pub struct NameIndex {
@@ -46,8 +43,9 @@ impl NameIndex {
         let (saved_blocks, saved_text) = (blocks.len(), vocabulary.text().len());
         let tail = Tail::starting_at(start);
         let block_mentions = if is_small(disk) { BLOCK_MENTIONS.0 } else { BLOCK_MENTIONS.1 };
-        let mut inverted = InvertedIndex { vocabulary, blocks, tail, block_mentions, first: 0 };
-        pages.names_from(disk, start, |name| inverted.post(name));
+        let recent = (!is_small(disk)).then(Default::default);
+        let mut inverted = InvertedIndex { vocabulary, blocks, tail, block_mentions, first: 0, recent, resident: None };
+        pages.names_from(disk, start, |name| inverted.post_name(name));
         let shared = Shared::new(InvertedIndex { first: pages.first(), ..inverted });
         Self { pages, superseded: Superseded::default(), shared, saved_blocks, saved_text }
     }
@@ -63,23 +61,23 @@ impl NameIndex {
 
     /// The words and the postings that this release stores for these names.
     pub fn stored_form(names: &[&str]) -> Vec<u8> {
-        let (vocabulary, tail) = (Vocabulary::default(), Tail::starting_at(0));
-        let mut inverted =
-            InvertedIndex { vocabulary, blocks: Vec::new(), tail, block_mentions: names.len(), first: 0 };
-        names.iter().for_each(|name| inverted.post(name));
+        let mut inverted = InvertedIndex { block_mentions: names.len(), ..InvertedIndex::default() };
+        names.iter().for_each(|name| inverted.post_name(name));
         postcard::to_stdvec(&(inverted.vocabulary.text(), &inverted.blocks)).expect("a Vec takes anything")
     }
 
-    pub fn shortlister(&self) -> Shortlister {
-        Shortlister(Arc::downgrade(&self.shared))
+    /// From now on it keeps every mention in memory, so that other threads can search.
+    pub fn searcher(&self, disk: &dyn Disk) -> Searcher {
+        let mut resident = Resident::default();
+        self.pages.each(disk, |number, saved| resident.push(number, saved));
+        self.shared.write().resident = Some(resident);
+        Searcher(Arc::downgrade(&self.shared))
     }
 
     /// Searchable at once, and on disk after the next `flush`.
     pub fn add(&mut self, mention: Mention) {
+        self.shared.add(&mention);
         self.pages.push(mention);
-        if let Some(mut inverted) = self.shared.try_write() {
-            self.post_fresh(&mut inverted);
-        }
     }
 
     /// The field now holds `name`, or no name, in place of what it held before.
@@ -98,27 +96,10 @@ impl NameIndex {
         self.superseded.hides(disk, mentions, departed)
     }
 
-    /// Posts the mentions that it lacks, if none of them has been flushed.
-    fn post_fresh(&self, inverted: &mut InvertedIndex) {
-        self.pages.fresh_from(inverted.tail.end()).iter().for_each(|mention| inverted.post(&mention.name));
-    }
-
-    /// Posts every mention that it lacks. It waits for other threads' searches only if there is any.
-    fn catch_up(&self, disk: &dyn Disk) {
-        let posted = self.shared.read().tail.end();
-        if posted < self.pages.end() {
-            let mut inverted = self.shared.write();
-            self.pages.names_from(disk, posted, |name| inverted.post(name));
-            self.post_fresh(&mut inverted);
-        }
-    }
-
     pub fn flush(&mut self, disk: &mut dyn Disk) {
         self.pages.flush(disk);
         self.superseded.flush(disk, self.pages.end());
-        if self.shared.try_write().is_some() {
-            self.catch_up(disk);
-        }
+        drop(self.shared.try_write());
         let inverted = self.shared.read();
         if self.saved_blocks < inverted.blocks.len() {
             for block in &inverted.blocks[self.saved_blocks..] {
@@ -162,7 +143,7 @@ impl NameIndex {
     }
 
     fn drop_pages(&mut self, disk: &mut dyn Disk, bytes: u64, mut before_each: impl FnMut(&dyn Disk, &Pages)) {
-        self.catch_up(disk);
+        drop(self.shared.write());
         self.flush(disk);
         Superseded::drop_before(disk, self.pages.first());
         let mut inverted = self.shared.write();
@@ -173,6 +154,7 @@ impl NameIndex {
             }
             let first = self.pages.first();
             inverted.first = first;
+            inverted.resident.iter_mut().for_each(|resident| resident.drop_before(first));
             Superseded::drop_before(disk, first);
             if first >= inverted.tail.end() {
                 inverted.tail = Tail::starting_at(self.pages.end());
@@ -185,19 +167,15 @@ impl NameIndex {
         }
     }
 
-    fn shortlist(&self, disk: &dyn Disk, query: &str, room: usize) -> Arc<Shortlist> {
-        self.shared.prepared(query, room, self.pages.first()..self.pages.end()).unwrap_or_else(|| {
-            self.catch_up(disk);
-            Arc::new(self.shared.read().shortlist(query, room))
-        })
-    }
-
     /// At most `limit` mentions whose words are about the query's, going by the postings alone. It is much quicker
     /// than a search, and leaves it to the caller to compare the names.
     pub fn near(&self, disk: &dyn Disk, query: &str, limit: usize) -> Vec<Mention> {
-        let shortlist = self.shortlist(disk, query, limit);
-        let near = shortlist.candidates.iter().take_while(|(estimate, _)| *estimate >= NEAR.to_bits());
-        near.filter_map(|&(_, number)| self.pages.get(disk, number)).collect()
+        let (candidates, _) = self.shared.read_all_but(0).shortlist(query, limit, Reach::Usual);
+        let mut near = Vec::new();
+        for (_, number) in candidates.into_iter().take_while(|(estimate, _)| *estimate >= NEAR.to_bits()) {
+            self.pages.visit(disk, number, &mut |saved| near.push(mention_in(saved)));
+        }
+        near
     }
 
     /// Best first by the rank that `Sought::likeness` gives, and last added first among equals. A mention that was added twice is listed once.
@@ -209,56 +187,15 @@ impl NameIndex {
 
     /// As `search`. It also says whether a higher limit could give other mentions, however few this one gave.
     pub fn search_some(&self, disk: &dyn Disk, query: &str, limit: usize) -> (Vec<(Mention, Likeness)>, bool) {
-        let (enough, mut room) = (limit.saturating_add(SPARE_CANDIDATES), first_room(limit));
-        let first = self.shortlist(disk, query, room);
-        let sought = Sought::new(query, words(query), first.weights.clone());
-        let bearers = |term| first.bearers.get(&term).copied().unwrap_or(0);
-        let population = Population { names: first.names, bearers: &bearers };
-
-        let (mut found, mut listed, mut namesakes) = (Vec::new(), BTreeSet::new(), 0);
-        // Any mention that has been added since the shortlist was made may be a namesake.
-        let later = (first.among.end..self.pages.end()).rev().map(|number| (SAME_WORDS, number));
-        let enough = enough.saturating_add(later.len());
-        let mut candidates = Vec::from_iter(later.chain(first.candidates.iter().copied()));
-        let (mut read, mut agreeing) = (BTreeSet::new(), 0);
-        // Repeated mentions can use up the candidates. Then there is another round, with room for more.
-        let has_unread = 'rounds: loop {
-            for &(estimate, number) in candidates.iter().filter(|&&candidate| read.insert(candidate)) {
-                let most = if agreeing < limit { enough.saturating_add(MAX_FURTHER_CANDIDATES) } else { enough };
-                if namesakes >= limit || (listed.len() >= most && estimate != SAME_WORDS) {
-                    break 'rounds true;
-                }
-                let Some(mention) = self.pages.get(disk, number) else { continue };
-                if listed.insert((mention.record, mention.field.clone(), mention.name.clone())) {
-                    let (likeness, rank) = sought.likeness(&mention.name, &population);
-                    namesakes += (likeness.score == 1.0) as usize;
-                    agreeing += usize::from(rank >= AGREEING_RANK);
-                    found.extend((likeness.score >= THRESHOLD).then_some((rank, number, mention, likeness)));
-                }
-            }
-            if candidates.len() < room {
-                break false;
-            }
-            room = room.saturating_mul(16);
-            candidates.clone_from(&self.shortlist(disk, query, room).candidates);
-        };
-        if has_unread && agreeing < limit {
-            // A name that agrees only by its sound has had the same estimate as the strangers who were not read.
-            self.catch_up(disk);
-            let by_sound = self.shared.read().shortlist_with(query, enough, Reach::BySound);
-            let bearers = |term| by_sound.bearers.get(&term).copied().unwrap_or(0);
-            let population = Population { names: by_sound.names, bearers: &bearers };
-            let unread = by_sound.candidates.iter().filter(|candidate| !read.contains(candidate));
-            for (number, mention) in unread.filter_map(|&(_, number)| Some((number, self.pages.get(disk, number)?))) {
-                if listed.insert((mention.record, mention.field.clone(), mention.name.clone())) {
-                    let (likeness, rank) = sought.likeness(&mention.name, &population);
-                    found.extend((likeness.score >= THRESHOLD).then_some((rank, number, mention, likeness)));
-                }
-            }
-        }
-        let has_more = has_unread || found.len() > limit;
-        found.sort_by(|a, b| b.0.total_cmp(&a.0).then(b.1.cmp(&a.1)));
-        (found.into_iter().take(limit).map(|(_, _, mention, likeness)| (mention, likeness)).collect(), has_more)
+        let from_disk: Reader = &|number, visit| self.pages.visit(disk, number, visit);
+        let ranking = self.shared.prepared(query, limit, self.pages.first()..self.pages.end()).unwrap_or_else(|| {
+            let inverted = self.shared.read_all_but(0);
+            Arc::new(match &inverted.resident {
+                Some(resident) => Ranking::new(&inverted, &|number, visit| resident.visit(number, visit), query, limit),
+                None => Ranking::new(&inverted, from_disk, query, limit),
+            })
+        });
+        ranking.hits(from_disk, self.pages.end())
     }
 }
 
@@ -273,6 +210,7 @@ fn save_words(disk: &mut dyn Disk, vocabulary: &Vocabulary, saved: usize) -> usi
 
 /// Returns how much of the vocabulary's text is then on disk.
 fn forget_unused_words(disk: &mut dyn Disk, inverted: &mut InvertedIndex) -> usize {
+    inverted.forget_spellings();
     let InvertedIndex { vocabulary, blocks, tail, first, .. } = inverted;
     let tail = tail.to_block(*first, |_| true);
     vocabulary.retain(|term| blocks.iter().chain([&tail]).any(|block| !block.members(term).is_empty()));
@@ -295,8 +233,8 @@ mod tests {
             index.add(Mention { record, field: "name".into(), name: name.into() });
         };
         add(&mut index, "Ana Ruiz");
-        for (strangers, expected) in [(3, 3), (200, 5)] {
-            index.shortlister().prepare("Ana Ruiz", 9);
+        for (strangers, expected) in [(3, 3), (600, 5)] {
+            index.searcher(&disk).prepare("Ana Ruiz", 9);
             let shared = index.shared.clone();
             let searching = shared.read();
             add(&mut index, "Anna Ruiz");
@@ -304,9 +242,9 @@ mod tests {
             index.flush(&mut disk);
             drop(searching);
             add(&mut index, "Ana Ruis");
-            assert_eq!(shared.prepared("Ana Ruiz", first_room(9), 0..index.pages.end()).is_some(), strangers == 3);
+            assert_eq!(shared.prepared("Ana Ruiz", 9, 0..index.pages.end()).is_some(), strangers == 3);
             assert_eq!(index.search(&disk, "Ana Ruiz", 9).len(), expected);
         }
-        assert_eq!(index.search(&disk, "Bo Chen", 500).len(), 203);
+        assert_eq!(index.search(&disk, "Bo Chen", 900).len(), 603);
     }
 }

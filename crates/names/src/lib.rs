@@ -27,9 +27,14 @@ mod part;
 mod person;
 mod postings;
 mod query;
+mod ranking;
+mod resident;
+mod shared;
 mod shortlist;
 mod sounds;
 mod spelling;
+mod spellings;
+mod strangers;
 mod superseded;
 mod transliteration;
 mod vocabulary;
@@ -48,7 +53,7 @@ pub use list::NameList;
 pub use lookalikes::{Lookalikes, mark_covers};
 pub use name::{Agreement, Name, compare};
 pub use person::{Clue, Person, Sex};
-pub use shortlist::Shortlister;
+pub use shared::Searcher;
 
 /// What `examples/train.rs` must do just as the crate does.
 #[doc(hidden)]
@@ -82,6 +87,10 @@ impl Row {
     fn key(self, number: u32) -> [u8; 5] {
         let [a, b, c, d] = number.to_be_bytes();
         [self as u8, a, b, c, d]
+    }
+
+    fn number_in(self, key: &[u8]) -> Option<u32> {
+        key.strip_prefix(&[self as u8])?.try_into().ok().map(u32::from_be_bytes)
     }
 
     fn delete_all(self, disk: &mut dyn floodline_disk::Disk) {

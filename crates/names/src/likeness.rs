@@ -96,6 +96,10 @@ impl Sought {
         }
     }
 
+    pub fn name(&self) -> &Name {
+        &self.name
+    }
+
     /// With it comes the rank that decides which names make a page of results. A query that was cut short or badly mistyped
     /// is `Different` from the name that was meant, so the rank depends less on the agreement than the score does.
     pub fn likeness(&self, name: &str, population: &Population) -> (Likeness, f32) {

@@ -15,7 +15,8 @@ const MAX_PAGE_BYTES: usize = 1 << 20;
 /// The commonest field is saved as an empty one.
 const USUAL_FIELD: &str = "name";
 
-type Saved<'a> = (RecordId, &'a [u8], &'a [u8]);
+/// A record, a field and a name.
+pub(crate) type Saved<'a> = (RecordId, &'a [u8], &'a [u8]);
 
 #[derive(Default)]
 pub(crate) struct Pages {
@@ -45,17 +46,27 @@ impl Pages {
         self.fresh.push(mention);
     }
 
-    /// The mentions from that number on, unless it has been flushed.
-    pub fn fresh_from(&self, number: u32) -> &[Mention] {
-        number.checked_sub(self.flushed).and_then(|at| self.fresh.get(at as usize..)).unwrap_or_default()
+    /// Shows the mention with that number to a visitor, unless it has been lost.
+    pub fn visit(&self, disk: &dyn Disk, number: u32, visit: &mut dyn FnMut(Saved)) {
+        match number.checked_sub(self.flushed) {
+            Some(at) => self.fresh.get(at as usize).map(saved_form).into_iter().for_each(visit),
+            None => {
+                let page = load(disk, number / PAGE_MENTIONS);
+                decode(&page).nth((number % PAGE_MENTIONS) as usize).into_iter().for_each(visit);
+            }
+        }
     }
 
-    pub fn get(&self, disk: &dyn Disk, number: u32) -> Option<Mention> {
-        if let Some(at) = number.checked_sub(self.flushed) {
-            return self.fresh.get(at as usize).cloned();
-        }
-        let page = load(disk, number / PAGE_MENTIONS);
-        decode(&page).nth((number % PAGE_MENTIONS) as usize).map(mention_in)
+    /// Visits every mention that has not been lost, with its number.
+    pub fn each(&self, disk: &dyn Disk, mut visit: impl FnMut(u32, Saved)) {
+        disk.scan(Table::Names, &Row::Page.key(self.first / PAGE_MENTIONS), &mut |key, row| {
+            let Some(page) = Row::Page.number_in(key) else { return false };
+            let row = inflated(row.to_vec());
+            let numbers = (page.saturating_mul(PAGE_MENTIONS)..self.flushed).take(PAGE_MENTIONS as usize);
+            numbers.zip(decode(&row)).for_each(|(number, saved)| visit(number, saved));
+            true
+        });
+        (self.flushed..).zip(&self.fresh).for_each(|(number, mention)| visit(number, saved_form(mention)));
     }
 
     /// Visits the name of every flushed mention from number `from` on. One that is lost has an empty name.
@@ -81,9 +92,7 @@ impl Pages {
             let (key, held) = (Row::Page.key(self.flushed / PAGE_MENTIONS), self.flushed % PAGE_MENTIONS);
             let mut page = if held > 0 { disk.get(Table::Names, &key).unwrap_or_default() } else { Vec::new() };
             for mention in fresh.by_ref().take((PAGE_MENTIONS - held) as usize) {
-                let field = if mention.field == USUAL_FIELD { "" } else { &mention.field };
-                page =
-                    postcard::to_extend(&(mention.record, field, &mention.name), page).expect("a Vec takes anything");
+                page = postcard::to_extend(&saved_form(&mention), page).expect("a Vec takes anything");
                 self.flushed += 1;
             }
             // It costs each search a little, and lets a handheld remember a fifth more.
@@ -117,13 +126,20 @@ impl Pages {
     }
 }
 
-fn mention_in((record, field, name): Saved) -> Mention {
+pub(crate) fn saved_form(Mention { record, field, name }: &Mention) -> Saved<'_> {
+    (*record, if field == USUAL_FIELD { b"" } else { field.as_bytes() }, name.as_bytes())
+}
+
+pub(crate) fn mention_in((record, field, name): Saved) -> Mention {
     let field = if field.is_empty() { USUAL_FIELD.into() } else { String::from_utf8_lossy(field).into() };
     Mention { record, field, name: String::from_utf8_lossy(name).into() }
 }
 
 fn load(disk: &dyn Disk, page: u32) -> Vec<u8> {
-    let row = disk.get(Table::Names, &Row::Page.key(page)).unwrap_or_default();
+    inflated(disk.get(Table::Names, &Row::Page.key(page)).unwrap_or_default())
+}
+
+fn inflated(row: Vec<u8>) -> Vec<u8> {
     row.starts_with(&DEFLATED).then(|| inflate(&row, MAX_PAGE_BYTES).ok()).flatten().unwrap_or(row)
 }
 

@@ -1,7 +1,7 @@
 //! One part of a name, such as a given name or a surname, and how well two parts agree.
 
 use crate::lexicon::{self, Known, Relation};
-use crate::sounds::{Script, consonant_families, distance, is_vowel, sounds_in};
+use crate::sounds::{LeastDistance, Script, consonant_families, distance, is_vowel, sounds_in};
 use crate::spelling::{Word, slips};
 use crate::writing::Writing;
 
@@ -15,7 +15,7 @@ const SHORTEST_TO_SLIP: usize = 4;
 /// From this many letters, a word is still recognisable after two slips, or with another first letter.
 const LONG: usize = 8;
 /// A word that begins another may be its short form, if it has this many sounds.
-const SHORTEST_BEGINNING: usize = 3;
+pub(crate) const SHORTEST_BEGINNING: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Fit {
@@ -52,21 +52,26 @@ struct Heard<'a> {
 }
 
 impl Heard<'_> {
-    fn fit(self, other: Self) -> Option<Fit> {
+    /// Which of the two is the plain one, the script to compare them in, and the distances of a close and a loose fit.
+    fn terms(self, other: Self) -> (Self, Self, Script, [u32; 2]) {
         let (plain, foreign) = if self.script <= other.script { (self, other) } else { (other, self) };
         let script = if plain.script == foreign.script { Script::Alphabet } else { foreign.script };
         let length = match script {
             Script::Alphabet => (plain.sounds.len() + foreign.sounds.len()).div_ceil(2),
             _ => plain.sounds.len().min(foreign.sounds.len()),
         };
-        let allowed = |tenths: u32| tenths * length as u32 / 10;
         let loose = if script == Script::Alphabet { LOOSE } else { LOOSE_ACROSS_SCRIPTS };
-        let to = |sounds: &[u8]| distance(plain.sounds, sounds, script, allowed(loose));
+        (plain, foreign, script, [CLOSE, loose].map(|tenths| tenths * length as u32 / 10))
+    }
+
+    fn fit(self, other: Self) -> Option<Fit> {
+        let (plain, foreign, script, [close, loose]) = self.terms(other);
+        let to = |sounds: &[u8]| distance(plain.sounds, sounds, script, loose);
         // The normal form has one letter for the Arabic endings of Ali and of Huda.
         let may_end_in_a = script == Script::Unvowelled && foreign.writing == Writing::Arabic;
         let ending_in_a = foreign.sounds.strip_suffix(b"i").filter(|_| may_end_in_a).and_then(to);
         let distance = to(foreign.sounds).into_iter().chain(ending_in_a).min()?;
-        Some(if distance <= allowed(CLOSE) { Fit::Close } else { Fit::Loose })
+        Some(if distance <= close { Fit::Close } else { Fit::Loose })
     }
 }
 
@@ -176,12 +181,34 @@ impl Part {
             && !self.is_listed_as(other)
     }
 
-    /// Whether a word with these sounds and consonant families may fit this by more than a list or a slip. It is much
-    /// quicker than making that word's `Part`, and passes every word that does.
-    pub fn may_sound_like(&self, sounds: &[u8], families: u8, script: Script, writing: Writing) -> bool {
-        let begin_alike = self.sounds.first_chunk::<SHORTEST_BEGINNING>().is_some_and(|it| sounds.starts_with(it));
-        begin_alike
-            || (are_near(self.families, families) && self.heard().fit(Heard { sounds, script, writing }).is_some())
+    pub fn families(&self) -> u8 {
+        self.families
+    }
+
+    /// Whether a word with these sounds, script and writing may fit this by more than a list or a slip. It is much
+    /// quicker than making that word's `Part`, and passes every word that does, if that `may_be_near` too.
+    pub fn sound_test(&self) -> impl Fn(&[u8], Script, Writing) -> bool {
+        let bounds = [Script::Alphabet, Script::Unvowelled, Script::Syllabic].map(|theirs| {
+            let script = if theirs == self.script { Script::Alphabet } else { theirs.max(self.script) };
+            LeastDistance::new(&self.sounds, script, self.script <= theirs)
+        });
+        move |sounds, script, writing| {
+            let theirs = Heard { sounds, script, writing };
+            let (_, _, compared_in, [_, loose]) = self.heard().terms(theirs);
+            // An Arabic word's last sound may be left off, which saves at most its gap.
+            let slack = if compared_in == Script::Unvowelled { 4 } else { 0 };
+            bounds[script as usize].to(sounds) <= loose + slack && self.heard().fit(theirs).is_some()
+        }
+    }
+
+    /// Whether a word with these consonant families is worth a `sound_test`.
+    pub fn may_be_near(&self, families: u8) -> bool {
+        are_near(self.families, families)
+    }
+
+    /// The first sounds, which a short form shares with its name.
+    pub fn beginning(&self) -> Option<&[u8; SHORTEST_BEGINNING]> {
+        self.sounds.first_chunk()
     }
 
     /// Joining gives many more pairs the chance to agree, so they must agree closely, and in their consonants.

@@ -7,6 +7,7 @@ use crate::likeness::{QUERY_SHARE, THRESHOLD};
 use crate::name::Name;
 use crate::postings::Block;
 use crate::spelling::{Word, assimilated, divisions, written_words};
+use crate::spellings::{Spellings, Wanted};
 use crate::vocabulary::{Term, Vocabulary, term};
 
 /// A longer query is narrowed down by its longest words, and the rest count when mentions are read.
@@ -26,10 +27,13 @@ pub(crate) const SAME_WORDS: u32 = u32::MAX;
 pub(crate) type Candidate = (u32, u32);
 
 /// Which loose spellings are looked up.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Reach {
+    /// Only those that are spelt alike, or are transliterations.
+    Spelling,
+    /// Short forms and initials too.
     Usual,
-    /// This is slower, so it is only for a search that has met more strangers than it can read.
+    /// And every word that agrees by its sound.
     BySound,
 }
 
@@ -37,7 +41,7 @@ pub(crate) enum Reach {
 pub(crate) struct Reading {
     parts: Vec<Word>,
     /// Each term stands for the one part that it most resembles, so that one word cannot answer for two.
-    spellings: BTreeMap<Term, (usize, u8)>,
+    spellings: Vec<(Term, (usize, u8))>,
     /// A respaced query is a guess, which counts only where all of it is borne out.
     guessed: bool,
 }
@@ -45,38 +49,29 @@ pub(crate) struct Reading {
 impl Reading {
     /// The query as it was typed, then its own words if it has titles or a relative's name besides, and then the query
     /// with a space taken out or put in.
-    pub fn all(query: &str, vocabulary: &Vocabulary, blocks: usize, reach: Reach) -> Vec<Self> {
+    pub fn all(query: &str, vocabulary: &Vocabulary, spellings_of: &dyn Fn(Wanted) -> Spellings, blocks: usize, reach: Reach) -> Vec<Self> {
         let (words, writings): (Vec<_>, Vec<_>) = written_words(query).into_iter().unzip();
         let (words, own) = (&words[..], Name::new(query).own_words());
         let writing_of = |part: &Word| writings[words.iter().position(|word| word == part).unwrap_or(0)];
         let most = (LOOKUPS_A_WORD / (blocks + 1)).clamp(SPELLINGS.0, SPELLINGS.1);
-        let mut known: BTreeMap<Word, Vec<(Term, f32)>> = BTreeMap::new();
+        let mut known: BTreeMap<Word, Spellings> = BTreeMap::new();
         let mut read = |mut parts: Vec<Word>, guessed| {
             parts.sort_by(|a, b| b.len().cmp(&a.len()).then(a.cmp(b)));
             parts.dedup();
             parts.truncate(MAX_PARTS);
-            let mut spellings = BTreeMap::new();
+            let mut spellings = Vec::new();
             for (at, part) in parts.iter().enumerate() {
                 let alike = known.entry(part.clone()).or_insert_with(|| match guessed && vocabulary.knows(part) {
-                    true => vec![(term(part), 1.0)],
+                    true => [(term(part), 1.0)].into(),
                     false => {
-                        let resembling = vocabulary.resembling(part, writing_of(part), 0, most);
-                        let related = match reach {
-                            _ if guessed => Vec::new(),
-                            Reach::Usual => vocabulary.related(part, writing_of(part), most),
-                            Reach::BySound => vocabulary.sounding_like(part, writing_of(part)),
-                        };
-                        [resembling, related].concat()
+                        let reach = if guessed { Reach::Spelling } else { reach };
+                        spellings_of(Wanted { word: part.clone(), writing: writing_of(part), most, reach })
                     }
                 });
-                for &(term, alike) in &*alike {
-                    let spelling = (at, (alike * SAME as f32) as u8);
-                    let best: &mut (usize, u8) = spellings.entry(term).or_insert(spelling);
-                    if spelling.1 > best.1 {
-                        *best = spelling;
-                    }
-                }
+                spellings.extend(alike.iter().map(|&(term, alike)| (term, (at, (alike * SAME as f32) as u8))));
             }
+            spellings.sort_unstable_by_key(|&(term, (at, alike))| (term, Reverse(alike), at));
+            spellings.dedup_by_key(|spelling| spelling.0);
             Self { parts, spellings, guessed }
         };
         let mut readings = vec![read(words.to_vec(), false)];
@@ -95,7 +90,7 @@ impl Reading {
     }
 
     pub fn terms(&self) -> impl Iterator<Item = Term> {
-        self.spellings.keys().copied()
+        self.spellings.iter().map(|spelling| spelling.0)
     }
 
     /// Looks up every spelling in every block.
@@ -104,8 +99,8 @@ impl Reading {
         let mut counts: Vec<_> = self.terms().map(|term| (term, 0)).collect();
         let terms: Vec<_> = self.terms().collect();
         let mut runs_in = |block: &'a Block| {
-            let runs = self.spellings.values().zip(block.members_of_each(&terms)).zip(&mut counts);
-            let runs = runs.map(|((&(part, alike), members), (_, count))| {
+            let runs = self.spellings.iter().zip(block.members_of_each(&terms)).zip(&mut counts);
+            let runs = runs.map(|((&(_, (part, alike)), members), (_, count))| {
                 *count += members.len();
                 (part, alike, members)
             });
@@ -230,10 +225,12 @@ impl Lookup<'_> {
                 }
             }
             // Most postings are of the commonest part. One that shares no other part can count only if its name is short.
+            let mut most_words_by_likeness = [None; SAME as usize + 1];
             for &(part, alike, members) in runs.iter().filter(|run| run.0 == commonest) {
-                let alone = std::array::from_fn(|at| if at == part { alike } else { 0 });
-                let most_words =
-                    (1..16).take_while(|&words| (estimate(alone, words), block.end()) > best.floor).count();
+                let most_words = *most_words_by_likeness[usize::from(alike)].get_or_insert_with(|| {
+                    let alone = std::array::from_fn(|at| if at == part { alike } else { 0 });
+                    (1..16).take_while(|&words| (estimate(alone, words), block.end()) > best.floor).count()
+                });
                 for &member in members {
                     let at = u16::from_le_bytes(member) as usize;
                     if matched[at] != [0; MAX_PARTS] || (most_words > 0 && block.lengths[at] as usize <= most_words) {

@@ -152,19 +152,66 @@ fn gap(sound: u8, script: Script, is_plain: bool) -> u32 {
     }
 }
 
+/// What `gap` gives for each script, side and sound.
+static GAPS: LazyLock<[[[u8; 128]; 2]; 3]> = LazyLock::new(|| {
+    let row = |script, is_plain| std::array::from_fn(|sound| gap(sound as u8, script, is_plain) as u8);
+    [Script::Alphabet, Script::Unvowelled, Script::Syllabic].map(|it| [row(it, false), row(it, true)])
+});
+
+/// A lower bound on the `distance` from one word to any other, whatever the order of their sounds.
+pub(crate) struct LeastDistance {
+    /// For each sound of the other word: the least that it costs, and the positions in ours that it is a cheap change of.
+    theirs: [(u8, u32); 128],
+    /// The positions in ours whose gap is not cheap.
+    dear: u32,
+}
+
+impl LeastDistance {
+    /// Anything that costs less than this is cheap.
+    const DEAR: u8 = 7;
+
+    /// `is_plain` says which of the two words of `distance` ours is.
+    pub fn new(ours: &[u8], script: Script, is_plain: bool) -> Self {
+        let (changes, gaps) = (&CHANGES[script as usize], &GAPS[script as usize]);
+        let mut theirs = [(0, u32::MAX); 128];
+        for sound in (b'0'..=b'z').map(usize::from) {
+            let change =
+                |&our: &u8| if is_plain { changes[usize::from(our)][sound] } else { changes[sound][usize::from(our)] };
+            let cheap = ours.iter().rev().fold(0, |bits, our| bits << 1 | u32::from(change(our) < Self::DEAR));
+            theirs[sound] = (ours.iter().map(change).fold(gaps[usize::from(!is_plain)][sound], u8::min), cheap);
+        }
+        let is_dear = |at: usize| {
+            gaps[usize::from(is_plain)][usize::from(ours[at])] >= Self::DEAR && !ours[..at].ends_with(&ours[at..=at])
+        };
+        Self { theirs, dear: (0..ours.len()).rev().fold(0, |bits, at| bits << 1 | u32::from(is_dear(at))) }
+    }
+
+    pub fn to(&self, other: &[u8]) -> u32 {
+        let (mut sum, mut unmatched, mut last) = (0, self.dear, 0);
+        for &sound in other {
+            let (least, cheap) = self.theirs[usize::from(sound & 127)];
+            // A doubled sound may cost almost nothing.
+            sum += u32::from(least) * u32::from(sound != last);
+            (unmatched, last) = (unmatched & !cheap, sound);
+        }
+        sum.max(unmatched.count_ones() * u32::from(Self::DEAR))
+    }
+}
+
 /// The distance between two words, if it is at most `limit`. `other` was in `script`, and `plain` in an alphabet.
 /// For two words of one script, give `Script::Alphabet`.
 pub(crate) fn distance(plain: &[u8], other: &[u8], script: Script, limit: u32) -> Option<u32> {
     let (mut row, mut gaps) = ([0; MAX_SOUNDS + 1], [0; MAX_SOUNDS]);
+    let gap = { let gaps = &GAPS[script as usize]; move |sound: u8, is_plain: bool| u32::from(gaps[usize::from(is_plain)][usize::from(sound)]) };
     for (at, &sound) in other.iter().enumerate() {
-        let is_doubled = script == Script::Unvowelled && other[..at].ends_with(&[sound]);
-        gaps[at] = if is_doubled { 1 } else { gap(sound, script, false) };
+        let is_doubled = script == Script::Unvowelled && other[..at].last() == Some(&sound);
+        gaps[at] = if is_doubled { 1 } else { gap(sound, false) };
         row[at + 1] = row[at] + gaps[at];
     }
     let changes = &CHANGES[script as usize];
     for &ours in plain {
         let changes = &changes[usize::from(ours)];
-        let (dropped, mut diagonal) = (gap(ours, script, true), row[0]);
+        let (dropped, mut diagonal) = (gap(ours, true), row[0]);
         row[0] += dropped;
         let mut least = row[0];
         for (at, &theirs) in other.iter().enumerate() {

@@ -8,7 +8,7 @@ use hashbrown::HashTable;
 use crate::evidence::ratio_across;
 use crate::lexicon::{courtesy_names, is_courtesy_name, other_forms};
 use crate::outline::Outline;
-use crate::part::{Fit, Part};
+use crate::part::{Fit, Part, SHORTEST_BEGINNING};
 use crate::sounds::{Script, consonant_families, sounds_in};
 use crate::spelling::{at_most, hash, letters, resemblance, slips_allowed, sound};
 use crate::writing::Writing;
@@ -166,17 +166,30 @@ impl Vocabulary {
     }
 
     /// Every word that agrees with this one, however it begins and in whichever writing: Esteban for Steven. It goes
-    /// through all the words, which takes milliseconds.
+    /// through all the words.
     pub fn sounding_like(&self, word: &[u8], writing: Writing) -> Vec<(Term, f32)> {
-        let (ours, mut start) = (as_part(word, writing), 0);
-        let heard = self.heard.iter().enumerate().filter(|&(at, &(length, families))| {
-            let sounds = &self.heard_text[start..][..length.into()];
-            start += sounds.len();
-            ours.may_sound_like(sounds, families, script_of(self.word(at)), self.writing(at))
-        });
-        let agreeing =
-            heard.filter(|&(at, _)| ours.fit(&as_part(self.word(at), self.writing(at))) > Some(Fit::Initial));
-        agreeing.map(|(at, _)| (term(self.word(at)), RELATED)).collect()
+        let ours = as_part(word, writing);
+        let (is_near, beginning) = (std::array::from_fn::<_, 256, _>(|it| ours.may_be_near(it as u8)), ours.beginning());
+        let (sounds_alike, mut start, mut found) = (ours.sound_test(), 0, Vec::new());
+        // Each stretch is first sifted without branches, since the processor cannot guess which words pass.
+        for (stretch, from) in self.heard.chunks(256).zip((0..).step_by(256)) {
+            let (mut passing, mut count) = ([(0, 0, false); 257], 0);
+            for (at, &(length, families)) in stretch.iter().enumerate() {
+                let begins_alike = self.heard_text[start..].first_chunk::<SHORTEST_BEGINNING>() == beginning;
+                passing[count] = (from + at, start, begins_alike);
+                count += usize::from(is_near[usize::from(families)] | begins_alike);
+                start += usize::from(length);
+            }
+            for &(at, start, begins_alike) in &passing[..count] {
+                let (sounds, theirs) = (&self.heard_text[start..][..self.heard[at].0.into()], self.word(at));
+                if (begins_alike || sounds_alike(sounds, script_of(theirs), self.writing(at)))
+                    && ours.fit(&as_part(theirs, self.writing(at))) > Some(Fit::Initial)
+                {
+                    found.push((term(theirs), RELATED));
+                }
+            }
+        }
+        found
     }
 
     /// The positions of at most `most` words in other writings, the nearest outlines first.

@@ -1,0 +1,42 @@
+//! A copy of the mentions in memory, for threads that search without the disk. It takes about 30 bytes for each.
+
+use std::collections::BTreeMap;
+
+use crate::pages::Saved;
+
+/// Growing a chunk copies little, and the oldest is simply dropped.
+const CHUNK_MENTIONS: u32 = 1 << 12;
+
+#[derive(Default)]
+struct Chunk {
+    bytes: Vec<u8>,
+    /// Where each mention ends. One that has been lost is empty.
+    ends: Vec<u32>,
+}
+
+#[derive(Default)]
+pub(crate) struct Resident(BTreeMap<u32, Chunk>);
+
+impl Resident {
+    /// Numbers must rise.
+    pub fn push(&mut self, number: u32, saved: Saved) {
+        let chunk = self.0.entry(number / CHUNK_MENTIONS).or_default();
+        chunk.ends.resize((number % CHUNK_MENTIONS) as usize, chunk.bytes.len() as u32);
+        chunk.bytes = postcard::to_extend(&saved, std::mem::take(&mut chunk.bytes)).expect("a Vec takes anything");
+        chunk.ends.push(chunk.bytes.len() as u32);
+        if chunk.ends.len() == CHUNK_MENTIONS as usize {
+            chunk.bytes.shrink_to_fit();
+        }
+    }
+
+    pub fn visit(&self, number: u32, visit: &mut dyn FnMut(Saved)) {
+        let at = (number % CHUNK_MENTIONS) as usize;
+        let Some(chunk) = self.0.get(&(number / CHUNK_MENTIONS)).filter(|chunk| at < chunk.ends.len()) else { return };
+        let start = at.checked_sub(1).map_or(0, |before| chunk.ends[before]);
+        postcard::from_bytes(&chunk.bytes[start as usize..chunk.ends[at] as usize]).into_iter().for_each(visit);
+    }
+
+    pub fn drop_before(&mut self, number: u32) {
+        self.0 = self.0.split_off(&(number / CHUNK_MENTIONS));
+    }
+}

@@ -1,0 +1,144 @@
+//! Telling cheaply that a name has too little in common with the query to be worth scoring.
+//!
+//! Among millions of names, thousands share one word with any query. Each distinct word of theirs is compared with the
+//! query once, and a name is scored only if its other words might agree too.
+
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+
+use crate::lexicon::is_title_or_particle;
+use crate::name::Name;
+use crate::part::Part;
+use crate::sounds::Script;
+use crate::spelling::{Word, at_most, letters, resemblance, sound, words, written_words};
+use crate::writing::Writing;
+
+/// As many slips as a name may have when its spaces are ignored.
+const SLIPS: usize = 3;
+
+pub(crate) struct Strangers<'a> {
+    name: &'a Name,
+    /// The query's words, with their sounds.
+    words: Vec<(Word, u32)>,
+    run_together: Outward,
+    /// Nothing if it has several.
+    writing: Option<Writing>,
+    /// By the text between two spaces.
+    met: HashMap<Box<str>, Token, FixedState>,
+}
+
+/// What is known of some words without the order of their letters.
+#[derive(Clone, Copy, Default)]
+struct Outward {
+    length: usize,
+    letters: u64,
+    families: u8,
+}
+
+impl Outward {
+    fn and(self, next: Self) -> Self {
+        let letters = self.letters | next.letters | (self.letters & next.letters) << 32;
+        Self { length: self.length + next.length, letters, families: self.families | next.families }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Token {
+    outward: Outward,
+    /// It is like some word of the query.
+    is_alike: bool,
+    /// Only a full comparison can say what it adds: it is a title, initials, several words, or in another writing.
+    is_special: bool,
+}
+
+impl<'a> Strangers<'a> {
+    pub fn new(query: &str, name: &'a Name) -> Self {
+        let (words, first) = (words(query), name.pieces().next().map(|part| part.writing));
+        let together = words.concat();
+        Self {
+            name,
+            run_together: Outward { length: together.len(), letters: letters(&together), families: 0 },
+            words: Vec::from_iter(words.iter().map(|word| (word.clone(), sound(word)))),
+            writing: first.filter(|&first| name.pieces().all(|part| part.writing == first)),
+            met: HashMap::default(),
+        }
+    }
+
+    /// Whether fewer than `least` of a name's words can have anything to do with the query's.
+    pub fn has_fewer_in_common(&mut self, name: &str, least: usize) -> bool {
+        let (mut alike, mut count, mut all) = (0, 0, Outward::default());
+        let mut runs: [Option<Outward>; 2] = [None; 2];
+        for text in name.split_whitespace() {
+            let token = match self.met.get(text) {
+                Some(&token) => token,
+                None => {
+                    let token = self.weigh(text);
+                    *self.met.entry(text.into()).or_insert(token)
+                }
+            };
+            let joined = runs.map(|run| Some(run?.and(token.outward)));
+            if token.is_special || joined.into_iter().flatten().any(|run| self.may_be_one_part(run)) {
+                return false;
+            }
+            runs = [Some(token.outward), joined[0]];
+            (alike, count, all) = (alike + usize::from(token.is_alike), count + 1, all.and(token.outward));
+        }
+        let ours = self.run_together;
+        let may_be_respaced = all.length.abs_diff(ours.length) <= SLIPS
+            && at_most(ours.letters & !all.letters, SLIPS)
+            && at_most(all.letters & !ours.letters, SLIPS);
+        // A name of one word agrees with any that has it.
+        let least = if count == 1 || self.name.is_one_word() { 1 } else { least };
+        alike < least && !may_be_respaced
+    }
+
+    /// Whether neighbouring words, written as one, could be a part of the query. See `Part::fit`.
+    fn may_be_one_part(&self, run: Outward) -> bool {
+        let is_near = |part: &Part| part.families() == run.families && part.spelt.len().abs_diff(run.length) <= 2;
+        self.name.pieces().any(|part| !part.is_joined && is_near(part))
+    }
+
+    fn weigh(&self, text: &str) -> Token {
+        let special = Token { outward: Outward::default(), is_alike: true, is_special: true };
+        let [(word, writing)] = &written_words(text)[..] else { return special };
+        // Titles and spaces in the scripts from Thai on depend on the rest of the name.
+        let stands_alone = *writing == Writing::Latin || text.chars().all(|letter| letter < '\u{e00}');
+        let may_be_initials = word.len() <= 3 && !word[1..].iter().any(|letter| b"aeiouy".contains(letter));
+        if Some(*writing) != self.writing || !stands_alone || may_be_initials || is_title_or_particle(word) {
+            return special;
+        }
+        let script = if word[0].is_ascii_uppercase() { Script::Unvowelled } else { Script::Alphabet };
+        let (part, its_sound) = (Part::new(word.to_ascii_lowercase(), script, *writing, false), sound(word));
+        if self.name.pieces().any(|ours| ours.is_joined && ours.fit(&part).is_some()) {
+            return special;
+        }
+        let is_alike = self.words.iter().any(|(ours, sound)| resemblance(ours, word, *sound == its_sound) > 0.0)
+            || self.name.pieces().any(|ours| !ours.is_joined && ours.fit(&part).is_some());
+        let outward = Outward { length: word.len(), letters: letters(word), families: part.families() };
+        Token { outward, is_alike, is_special: false }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::name::Agreement;
+
+    #[test]
+    fn no_name_that_agrees_is_taken_for_a_stranger_and_most_others_are() {
+        let parts = "Ana Anna Annamaria maria J. KP José O'Neil al-Rashid Rashid Mr Bill William Abdul Rahman \
+            Abdurrahman Иван Ivan Петров 王 王小明 xiao ming राम محمد الرشيد Okafor Esteban Steven Walsh Nguyen";
+        let parts = || parts.split(' ').chain([""]);
+        let names = Vec::from_iter(parts().flat_map(|first| parts().map(move |last| format!("{first} {last}"))));
+        let parsed = Vec::from_iter(names.iter().map(|name| Name::new(name)));
+        let mut passed_over = 0;
+        for (query, sought) in names.iter().zip(&parsed) {
+            let mut strangers = Strangers::new(query, sought);
+            for (name, theirs) in names.iter().zip(&parsed).filter(|(name, _)| strangers.has_fewer_in_common(name, 2)) {
+                assert_eq!(sought.compare(theirs), Agreement::Different, "{query} would miss {name}");
+                passed_over += 1;
+            }
+        }
+        assert!(passed_over > names.len().pow(2) / 10, "it passed over only {passed_over}");
+    }
+}
