@@ -19,6 +19,7 @@ mod rulings;
 mod running;
 mod same_answers;
 mod searching;
+mod secrets;
 mod site;
 mod store;
 mod stranded;
