@@ -67,6 +67,25 @@ fn is_own_name(host: &str) -> bool {
         || [".local", ".localhost", ".lan", ".internal", ".home.arpa"].iter().any(|suffix| host.ends_with(suffix))
 }
 
+/// The pages that lead to a write, or that confirm one, go first as writes do.
+fn can_wait(request: &Request) -> bool {
+    let confirms_a_write =
+        request.uri().query().is_some_and(|query| query.split('&').any(|it| it.starts_with("sent=")));
+    let is_a_form = ["/report", "/sighting", "/sign-in"].contains(&request.uri().path());
+    request.method() == Method::GET && !is_a_form && !confirms_a_write
+}
+
+/// The refusal is plain text, since a page's frame would take a turn of its own.
+pub async fn wait_in_turn(State(desk): State<Arc<Desk>>, request: Request, next: Next) -> Response {
+    if !can_wait(&request) {
+        return next.run(request).await;
+    }
+    desk.handle.in_turn(next.run(request)).await.unwrap_or_else(|_| {
+        let headers = [(header::RETRY_AFTER, "1"), (header::CACHE_CONTROL, "no-store")];
+        (StatusCode::SERVICE_UNAVAILABLE, headers, say!("problem.busy")).into_response()
+    })
+}
+
 pub async fn admit(
     State(desk): State<Arc<Desk>>,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,

@@ -70,5 +70,6 @@ pub fn router(handle: Handle, admission: Admission, host: Host) -> Router {
     desk.handle.spawn_vital(watches::stand(desk.device.clone(), desk.cards.clone()));
     desk.handle.spawn_vital(cases::collect(desk.device.clone(), desk.inbox.clone()));
     desk.handle.spawn_vital(desk.device.new_session().prepare_lists());
-    pages::routes().layer(from_fn_with_state(desk, guard::admit)).merge(pages::assets())
+    let pages = pages::routes().layer(from_fn_with_state(desk.clone(), guard::admit));
+    pages.layer(from_fn_with_state(desk, guard::wait_in_turn)).merge(pages::assets())
 }

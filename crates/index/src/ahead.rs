@@ -3,29 +3,36 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_api::Search;
-use floodline_names::Shortlister;
+use floodline_disk::Disk;
+use floodline_names::Searcher;
 
 use super::{Index, first_round};
 
-/// The host gives one to the replica in its `Options`, and keeps a clone.
+/// The host gives one to the replica in its `Options`, and keeps a clone. The default does nothing.
 #[derive(Clone, Default)]
-pub struct SearchAhead(Arc<Mutex<Shortlister>>);
+pub struct SearchAhead(Option<Arc<Mutex<Searcher>>>);
 
 impl SearchAhead {
-    fn shortlister(&self) -> MutexGuard<'_, Shortlister> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    /// A shelter that is given this keeps its names in memory.
+    pub fn enabled() -> Self {
+        Self(Some(Arc::default()))
     }
 
-    pub fn attach(&self, index: &Index) {
-        if index.is_complete() {
-            *self.shortlister() = index.names.shortlister();
+    fn searcher(&self) -> Option<MutexGuard<'_, Searcher>> {
+        Some(self.0.as_ref()?.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    pub fn attach(&self, disk: &dyn Disk, index: &Index) {
+        if self.0.is_some() && index.is_complete() {
+            let searcher = index.names.searcher(disk);
+            self.searcher().into_iter().for_each(|mut slot| *slot = searcher.clone());
         }
     }
 
-    /// Most of the work of a search, unless the index is small. If the host runs it, on any thread, just before it makes
-    /// the request, the replica has only to read the results.
+    /// All of a search but reading its hits' records, unless the index is small. The host may run it, on any thread, just
+    /// before it makes the request.
     pub fn work_for(&self, search: &Search) -> Option<impl FnOnce() + Send + use<>> {
-        let (shortlister, name, asked) = (self.shortlister().clone(), search.name.clone(), first_round(search));
-        shortlister.is_useful().then_some(move || shortlister.prepare(&name, asked))
+        let (searcher, name, asked) = (self.searcher()?.clone(), search.name.clone(), first_round(search));
+        searcher.is_useful().then_some(move || searcher.prepare(&name, asked))
     }
 }

@@ -1,7 +1,7 @@
 //! One part of a name, such as a given name or a surname, and how well two parts agree.
 
 use crate::lexicon::{self, Known, Relation};
-use crate::sounds::{LeastDistance, Script, consonant_families, distance, is_vowel, sounds_in};
+use crate::sounds::{LeastDistance, MAX_SOUNDS, Script, consonant_families, distance, is_vowel, sounds_in};
 use crate::spelling::{Word, slips};
 use crate::writing::Writing;
 
@@ -187,17 +187,20 @@ impl Part {
 
     /// Whether a word with these sounds, script and writing may fit this by more than a list or a slip. It is much
     /// quicker than making that word's `Part`, and passes every word that does, if that `may_be_near` too.
-    pub fn sound_test(&self) -> impl Fn(&[u8], Script, Writing) -> bool {
-        let bounds = [Script::Alphabet, Script::Unvowelled, Script::Syllabic].map(|theirs| {
-            let script = if theirs == self.script { Script::Alphabet } else { theirs.max(self.script) };
-            LeastDistance::new(&self.sounds, script, self.script <= theirs)
-        });
-        move |sounds, script, writing| {
-            let theirs = Heard { sounds, script, writing };
-            let (_, _, compared_in, [_, loose]) = self.heard().terms(theirs);
+    pub fn sound_test(&self) -> impl Fn(&[u8], Script, &dyn Fn() -> Writing) -> bool {
+        let bounds = [Script::Alphabet, Script::Unvowelled, Script::Syllabic].map(|script| {
+            let terms = |sounds| self.heard().terms(Heard { sounds, script, writing: Writing::Latin });
+            let compared_in = terms(&[]).2;
             // An Arabic word's last sound may be left off, which saves at most its gap.
             let slack = if compared_in == Script::Unvowelled { 4 } else { 0 };
-            bounds[script as usize].to(sounds) <= loose + slack && self.heard().fit(theirs).is_some()
+            let allowed: [_; MAX_SOUNDS + 1] =
+                std::array::from_fn(|length| terms(&[0; MAX_SOUNDS][..length]).3[1] + slack);
+            (LeastDistance::new(&self.sounds, compared_in, self.script <= script), allowed)
+        });
+        move |sounds, script, writing| {
+            let (least, allowed) = &bounds[script as usize];
+            least.to(sounds) <= allowed[sounds.len()]
+                && self.heard().fit(Heard { sounds, script, writing: writing() }).is_some()
         }
     }
 
@@ -261,5 +264,30 @@ impl Part {
         let stem = self.sounds.strip_suffix(b"ie").or(self.sounds.strip_suffix(b"i"));
         let stem = stem.filter(|stem| stem.len() > SHORTEST_BEGINNING).unwrap_or(&self.sounds);
         stem.len() >= SHORTEST_BEGINNING && self.sounds.len() < other.sounds.len() && other.sounds.starts_with(stem)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::spelling::written_words;
+
+    #[test]
+    fn the_sound_test_passes_just_the_words_that_fit_by_sound() {
+        let listed = include_str!("../data/given-names.txt").lines().filter(|line| !line.starts_with('#'));
+        let foreign = "محمد علي هدى حداد عبدالله مصطفى שרה דוד יוסף राम सीता मोहम्मद Иван Юлия สมชาย".split(' ');
+        let words = listed.flat_map(|line| line.split([' ', ':'])).chain(foreign).filter(|word| !word.is_empty());
+        let part = |(word, writing): (Word, Writing)| {
+            let script = if word[0].is_ascii_uppercase() { Script::Unvowelled } else { Script::Alphabet };
+            Part::new(word.to_ascii_lowercase(), script, writing, false)
+        };
+        let parts = Vec::from_iter(words.flat_map(written_words).map(part));
+        for ours in &parts {
+            let test = ours.sound_test();
+            for theirs in &parts {
+                let passes = test(&theirs.sounds, theirs.script, &|| theirs.writing);
+                assert_eq!(passes, ours.fit_by_sound(theirs).is_some(), "{:?}, {:?}", ours.spelt, theirs.spelt);
+            }
+        }
     }
 }

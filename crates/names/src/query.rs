@@ -8,7 +8,7 @@ use crate::name::Name;
 use crate::postings::Block;
 use crate::spelling::{Word, assimilated, divisions, written_words};
 use crate::spellings::{Spellings, Wanted};
-use crate::vocabulary::{Term, Vocabulary, term};
+use crate::vocabulary::{BY_SOUND, Term, Vocabulary, term};
 
 /// A longer query is narrowed down by its longest words, and the rest count when mentions are read.
 const MAX_PARTS: usize = 4;
@@ -49,7 +49,13 @@ pub(crate) struct Reading {
 impl Reading {
     /// The query as it was typed, then its own words if it has titles or a relative's name besides, and then the query
     /// with a space taken out or put in.
-    pub fn all(query: &str, vocabulary: &Vocabulary, spellings_of: &dyn Fn(Wanted) -> Spellings, blocks: usize, reach: Reach) -> Vec<Self> {
+    pub fn all(
+        query: &str,
+        vocabulary: &Vocabulary,
+        spellings_of: &dyn Fn(Wanted) -> Spellings,
+        blocks: usize,
+        reach: Reach,
+    ) -> Vec<Self> {
         let (words, writings): (Vec<_>, Vec<_>) = written_words(query).into_iter().unzip();
         let (words, own) = (&words[..], Name::new(query).own_words());
         let writing_of = |part: &Word| writings[words.iter().position(|word| word == part).unwrap_or(0)];
@@ -185,9 +191,11 @@ impl Lookup<'_> {
         self.reading.parts.iter().position(|part| part == word).map_or(16.0, |at| self.weights[at])
     }
 
-    /// How many mentions have each spelling.
+    /// How many mentions have each spelling. Those that agree only by sound are left out, since counting their bearers
+    /// would rank such names below strangers who share one word.
     pub fn bearers(&self) -> impl Iterator<Item = (Term, usize)> {
-        self.counts.iter().copied()
+        let spellings = self.counts.iter().zip(&self.reading.spellings);
+        spellings.filter(|(_, (_, (_, alike)))| *alike != (BY_SOUND * SAME as f32) as u8).map(|(count, _)| *count)
     }
 
     /// Offers every mention that has any of the spellings, and may be among the best.

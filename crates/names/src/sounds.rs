@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 pub(crate) const EDIT: u32 = 10;
 /// Longer words are compared by this many sounds.
-const MAX_SOUNDS: usize = 32;
+pub(crate) const MAX_SOUNDS: usize = 32;
 
 /// The kind of writing that a word was in, which says how much of its sound its romanisation keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -202,7 +202,10 @@ impl LeastDistance {
 /// For two words of one script, give `Script::Alphabet`.
 pub(crate) fn distance(plain: &[u8], other: &[u8], script: Script, limit: u32) -> Option<u32> {
     let (mut row, mut gaps) = ([0; MAX_SOUNDS + 1], [0; MAX_SOUNDS]);
-    let gap = { let gaps = &GAPS[script as usize]; move |sound: u8, is_plain: bool| u32::from(gaps[usize::from(is_plain)][usize::from(sound)]) };
+    let gap = {
+        let gaps = &GAPS[script as usize];
+        move |sound: u8, is_plain: bool| u32::from(gaps[usize::from(is_plain)][usize::from(sound)])
+    };
     for (at, &sound) in other.iter().enumerate() {
         let is_doubled = script == Script::Unvowelled && other[..at].last() == Some(&sound);
         gaps[at] = if is_doubled { 1 } else { gap(sound, false) };

@@ -9,7 +9,7 @@ use hashbrown::HashMap;
 use crate::lexicon::is_title_or_particle;
 use crate::name::Name;
 use crate::part::Part;
-use crate::sounds::Script;
+use crate::sounds::{Script, consonant_families};
 use crate::spelling::{Word, at_most, letters, resemblance, sound, words, written_words};
 use crate::writing::Writing;
 
@@ -94,7 +94,10 @@ impl<'a> Strangers<'a> {
 
     /// Whether neighbouring words, written as one, could be a part of the query. See `Part::fit`.
     fn may_be_one_part(&self, run: Outward) -> bool {
-        let is_near = |part: &Part| part.families() == run.families && part.spelt.len().abs_diff(run.length) <= 2;
+        // The "l" of an Arabic article may be dropped in joining.
+        let but_l = |families: u8| families & !consonant_families(b"l");
+        let is_near =
+            |part: &Part| but_l(part.families()) == but_l(run.families) && part.spelt.len().abs_diff(run.length) <= 2;
         self.name.pieces().any(|part| !part.is_joined && is_near(part))
     }
 

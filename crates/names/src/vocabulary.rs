@@ -17,6 +17,8 @@ use crate::writing::Writing;
 const OTHER_FORM: f32 = 0.85;
 /// The same for a word that only agrees with it. That puts a name ahead of strangers who share its other words.
 const RELATED: f32 = 0.45;
+/// The same for a word that agrees with it by its sound alone.
+pub(crate) const BY_SOUND: f32 = 0.445;
 /// A short form has at least this many of a word's first letters.
 const BEGINNING: usize = 3;
 
@@ -26,6 +28,8 @@ const FOR_EACH_BIT: f32 = 0.035;
 const BEST_TRANSLITERATION: f32 = 0.96;
 /// So many words of other writings are weighed for each that is wanted. Weighing one takes about 0.2 microseconds.
 const WEIGHED_FOR_EACH: usize = 8;
+
+const UNVOWELLED: u8 = 0x80;
 
 /// Stands for a word in the postings. Two words may share one: that costs a wasted read, no more.
 pub(crate) type Term = u32;
@@ -73,7 +77,7 @@ pub(crate) struct Vocabulary {
     ends: Vec<u32>,
     letters: Vec<u64>,
     sounds: Vec<u32>,
-    /// For each word, how many of the sounds in `heard_text` it has, and its consonant families.
+    /// For each word, how many of the sounds in `heard_text` it has, with `UNVOWELLED` if it is, and its consonant families.
     heard: Vec<(u8, u8)>,
     heard_text: Vec<u8>,
     /// The positions of the words with each beginning.
@@ -99,7 +103,8 @@ impl Vocabulary {
             self.letters.push(letters(word));
             self.sounds.push(sound(word));
             let heard = sounds_in(&word.to_ascii_lowercase(), script_of(word));
-            self.heard.push((heard.len() as u8, consonant_families(&heard)));
+            let script = if script_of(word) == Script::Unvowelled { UNVOWELLED } else { 0 };
+            self.heard.push((heard.len() as u8 | script, consonant_families(&heard)));
             self.heard_text.extend(heard);
         }
     }
@@ -169,7 +174,8 @@ impl Vocabulary {
     /// through all the words.
     pub fn sounding_like(&self, word: &[u8], writing: Writing) -> Vec<(Term, f32)> {
         let ours = as_part(word, writing);
-        let (is_near, beginning) = (std::array::from_fn::<_, 256, _>(|it| ours.may_be_near(it as u8)), ours.beginning());
+        let (is_near, beginning) =
+            (std::array::from_fn::<_, 256, _>(|it| ours.may_be_near(it as u8)), ours.beginning());
         let (sounds_alike, mut start, mut found) = (ours.sound_test(), 0, Vec::new());
         // Each stretch is first sifted without branches, since the processor cannot guess which words pass.
         for (stretch, from) in self.heard.chunks(256).zip((0..).step_by(256)) {
@@ -178,14 +184,16 @@ impl Vocabulary {
                 let begins_alike = self.heard_text[start..].first_chunk::<SHORTEST_BEGINNING>() == beginning;
                 passing[count] = (from + at, start, begins_alike);
                 count += usize::from(is_near[usize::from(families)] | begins_alike);
-                start += usize::from(length);
+                start += usize::from(length & !UNVOWELLED);
             }
             for &(at, start, begins_alike) in &passing[..count] {
-                let (sounds, theirs) = (&self.heard_text[start..][..self.heard[at].0.into()], self.word(at));
-                if (begins_alike || sounds_alike(sounds, script_of(theirs), self.writing(at)))
-                    && ours.fit(&as_part(theirs, self.writing(at))) > Some(Fit::Initial)
+                let length = self.heard[at].0;
+                let script = if length & UNVOWELLED == 0 { Script::Alphabet } else { Script::Unvowelled };
+                let sounds = &self.heard_text[start..][..usize::from(length & !UNVOWELLED)];
+                if (begins_alike || sounds_alike(sounds, script, &|| self.writing(at)))
+                    && ours.fit(&as_part(self.word(at), self.writing(at))) > Some(Fit::Initial)
                 {
-                    found.push((term(theirs), RELATED));
+                    found.push((term(self.word(at)), BY_SOUND));
                 }
             }
         }

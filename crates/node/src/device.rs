@@ -13,6 +13,7 @@ use crate::group_commit::GroupCommit;
 use crate::handle::{AfterSync, Answer, Errand};
 use crate::last_heard::LastHeard;
 use crate::recovery::StoreFolder;
+use crate::turns::Turns;
 use crate::unsaved::{Unsaved, restore_notices};
 use crate::{Bell, Changes, DeskRows, Event, Surroundings};
 
@@ -72,6 +73,7 @@ struct Client {
 struct Clients {
     requests: HashMap<Ticket, Client>,
     work: Vec<AfterSync>,
+    turns: Turns<(Option<Session>, Client)>,
 }
 
 fn only_reads(request: &Request) -> bool {
@@ -315,11 +317,13 @@ impl Device {
     }
 
     /// A full disk fails only writes, and damage is repaired, so reads wait for the next replica.
-    fn dismiss(&mut self, clients: Clients, failure: &DiskError) {
+    fn dismiss(&mut self, mut clients: Clients, failure: &DiskError) {
         // A commit that failed may still have reached the file, and a repair may change any record.
         let _ = self.changes.send(Changes::Missed);
         let _ = self.events.send(Event::News);
-        for Client { answer, call, read } in clients.requests.into_values() {
+        let put_off = clients.turns.take(true).into_iter();
+        let put_off = put_off.map(|(request, (session, client))| Client { read: Some((request, session)), ..client });
+        for Client { answer, call, read } in clients.requests.into_values().chain(put_off) {
             match read.filter(|_| matches!(failure, DiskError::Full | DiskError::Damaged(_))) {
                 Some((request, session)) => {
                     self.carried_over.push(Errand::Request(Box::new(request), session, answer, call))
@@ -331,7 +335,7 @@ impl Device {
     }
 
     fn turn(&mut self, replica: &mut Replica, clients: &mut Clients, commits: &GroupCommit) -> Result<(), DiskError> {
-        if self.errands.is_empty() || !self.surroundings.gives_way() {
+        if (self.errands.is_empty() && clients.turns.is_empty()) || !self.surroundings.gives_way() {
             self.surroundings.deliver(replica);
         }
         self.time.set(replica.time(), self.surroundings.clock_ahead());
@@ -347,7 +351,12 @@ impl Device {
             match errand {
                 Errand::Request(request, session, answer, call) => {
                     calls_due = calls_due.saturating_sub(call.iter().len());
-                    clients.ask(replica, *request, session, Client { answer, call, read: None });
+                    let client = Client { answer, call, read: None };
+                    match self.surroundings.has_own_clock() {
+                        true => clients.turns.push(*request, (session, client)),
+                        // The lab decides what each turn has.
+                        false => clients.ask(replica, *request, session, client),
+                    }
                 }
                 Errand::TurnedAway(call) => {
                     calls_due = calls_due.saturating_sub(1);
@@ -356,6 +365,12 @@ impl Device {
                 Errand::Work(work) => clients.work.extend(work(Ok(replica))),
                 Errand::Stop => self.is_stopping = true,
             }
+        }
+        for (request, (session, client)) in clients.turns.take(self.is_stopping) {
+            clients.ask(replica, request, session, client);
+        }
+        if !clients.turns.is_empty() {
+            self.bell.ring();
         }
 
         self.last_heard.save(&mut DeskRows(replica.disk()), crate::wall_clock(), self.is_stopping);

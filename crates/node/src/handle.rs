@@ -9,6 +9,7 @@ use floodline_fleet::{Claims, Enrolment, Fleet};
 use floodline_replica::{Replica, SearchAhead};
 use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
 
+use crate::admission::{Admission, Overloaded};
 use crate::field::Reachability;
 use crate::joining::{Code, Invitation, InviteError, OpenInvitation, Reception};
 use crate::last_heard::LastHeard;
@@ -64,6 +65,7 @@ pub struct Handle {
     pub(crate) search_ahead: SearchAhead,
     /// One permit for each core that searches may use.
     pub(crate) cores: Arc<Semaphore>,
+    pub(crate) admission: Option<Arc<Admission>>,
 }
 
 impl Handle {
@@ -91,6 +93,15 @@ impl Handle {
             status.failed_links.extend(self.reachability.failed_links(tokio::time::Instant::now()));
         }
         Ok(response)
+    }
+
+    /// Does `work` for a visitor, such as making a page, when its turn comes. An overloaded shelter refuses it after a
+    /// second, without beginning it. Writes must not go through this. It needs a tokio runtime.
+    pub async fn in_turn<T>(&self, work: impl Future<Output = T>) -> Result<T, Overloaded> {
+        match &self.admission {
+            Some(admission) => admission.run(work).await,
+            None => Ok(work.await),
+        }
     }
 
     /// A subscriber that falls behind is told that it has lagged, which it should take as [`Event::News`].

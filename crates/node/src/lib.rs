@@ -5,6 +5,7 @@
 //! waiting, sync once, and act. The other does the waiting on sockets. Clients reach the first through a
 //! [`Handle`], as the HTTP API does, and other devices reach it through its [`Surroundings`].
 
+mod admission;
 mod changes;
 mod config;
 mod desk_backup;
@@ -27,8 +28,10 @@ mod recovery;
 pub mod stamped;
 mod surroundings;
 mod time;
+mod turns;
 mod unsaved;
 
+pub use admission::Overloaded;
 pub use changes::{Change, Changes};
 pub use config::{Config, ThinLink};
 pub use desk_backup::DeskBackup;

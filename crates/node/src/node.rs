@@ -9,11 +9,12 @@ use axum::Router;
 use floodline_disk::DiskError;
 use floodline_fleet::Role;
 use floodline_platform::LocalSocket;
-use floodline_replica::{Options, Policy};
+use floodline_replica::{Options, Policy, SearchAhead};
 use floodline_store::{OpenError, Settings, Syncing};
 use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, broadcast, mpsc};
 
+use crate::admission::Admission;
 use crate::device::{Device, MAX_ERRANDS, Unrepaired};
 use crate::driven::Driven;
 use crate::field::Field;
@@ -133,7 +134,11 @@ impl Setup {
         let _context = sockets.runtime().enter();
         let (errands, errands_to_run) = mpsc::channel(MAX_ERRANDS);
         let (events, bell) = (broadcast::Sender::new(MAX_EVENTS), Bell::default());
+        // A phone's pages wait for its hub and not for its processor. The lab's calls must all become requests.
+        let can_be_crowded = enrolment.certificate.claims.role == Role::Shelter && self.surroundings.is_none();
+        self.options.search_ahead = SearchAhead::enabled();
         let handle = Handle {
+            admission: can_be_crowded.then(|| Arc::new(Admission::for_cores(cores))),
             errands,
             events: events.clone(),
             changes: broadcast::Sender::new(MAX_EVENTS),

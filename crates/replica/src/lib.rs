@@ -243,7 +243,7 @@ impl Replica {
         let mut membership = Membership::new(&enrolment, options.checks);
         let orphans = Orphans::open(&*disk);
         let log = IndexedLog::open(&*disk, &me, membership.checks.clone(), now.wall, orphans.end());
-        options.search_ahead.attach(log.index());
+        options.search_ahead.attach(&*disk, log.index());
         let cache = Cache::open(&*disk, me.device);
         let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &cache.cut.heads };
         let writer = Writer { device: me.device, incarnation: rng.next_u32() };

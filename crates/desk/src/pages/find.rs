@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use axum::http::StatusCode;
 use axum::response::Redirect;
 use axum::{Extension, Form};
-use floodline_api::{Found, Hit, Place, Scope, Search};
+use floodline_api::{Found, GUEST, Hit, Place, Scope, Search};
 use floodline_names::{LIKELY, THRESHOLD, fold};
 use maud::{Markup, html};
 
@@ -45,7 +45,15 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let now = visit.device.now();
     // One word is only part of a name, so its hits all score low.
     let floor = if name.split_whitespace().count() == 1 { THRESHOLD } else { LIKELY };
-    let mut found = visit.device.search(name, limit, false).await?;
+    let mut traced =
+        visit.device.search_for(Search { name: name.into(), limit, departed: true, ..Search::default() }).await?;
+    // Guests who have left come after everybody else, so that they crowd nobody out. Most searches meet none.
+    let may_have_left =
+        |hit: &Hit| hit.field.starts_with(GUEST) && Entry::of_hit(hit, now).is_none_or(|it| it.has_left());
+    let mut found = match traced.hits.iter().any(may_have_left) {
+        true => visit.device.search(name, limit, false).await?,
+        false => traced.clone(),
+    };
     let stops_above = |found: &Found, floor| found.more && found.hits.last().is_none_or(|last| last.score >= floor);
     let mut is_cut_short = stops_above(&found, floor);
     if is_cut_short && is_filtered {
@@ -53,9 +61,6 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         is_cut_short = found.more;
     }
 
-    // Guests who have left come after everybody else, so that they crowd nobody out.
-    let mut traced =
-        visit.device.search_for(Search { name: name.into(), limit, departed: true, ..Search::default() }).await?;
     if stops_above(&traced, LIKELY) {
         if is_filtered {
             traced = visit.device.search_all(name, LIKELY, true).await?;

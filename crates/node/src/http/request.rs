@@ -88,6 +88,14 @@ impl Client {
     }
 
     pub async fn ask(self, request: Request) -> Outcome {
+        if !crate::turns::is_heavy(&request) {
+            return self.ask_now(request).await;
+        }
+        let (handle, asking) = (self.handle.clone(), self.ask_now(request));
+        handle.in_turn(asking).await.map_err(|cause| Problem::new(StatusCode::TOO_MANY_REQUESTS, "busy", cause))?
+    }
+
+    async fn ask_now(self, request: Request) -> Outcome {
         let (reply, session) = self.reply(request).await?;
         Ok(match reply {
             Reply::Written(written) => answer(written, session),
