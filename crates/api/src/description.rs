@@ -70,7 +70,7 @@ pub fn relatives_in(text: &str) -> impl Iterator<Item = &str> {
 }
 
 /// The first letters of a folded word, packed into a number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Stem(u64);
 
 /// The stems of a record's names, and of the text that describes its person.

@@ -108,14 +108,8 @@ impl Index {
         for update in records.folding().filter(|_| !role.is_vehicle()) {
             links.add(disk, Mentions::in_update(update), &|id| records.get(disk, id));
         }
-        let mut index = Self {
-            role,
-            records,
-            names: NameIndex::open(disk),
-            links,
-            catalogue: Catalogue::default(),
-            owed: (folding, 0),
-        };
+        let catalogue = Catalogue::open(disk, &records);
+        let mut index = Self { role, records, names: NameIndex::open(disk), links, catalogue, owed: (folding, 0) };
         let recent: Vec<_> = recent.into_iter().map(Arc::new).collect();
         index.gather(disk, log, &Vec::from_iter(&recent));
         index
@@ -213,6 +207,11 @@ impl Index {
         self.records.has_work() || self.catalogue.has_work()
     }
 
+    /// Whether a list has left `fold_some` work to do.
+    pub fn has_lists_to_save(&self) -> bool {
+        self.catalogue.is_save_due()
+    }
+
     pub fn fold_some(&mut self, disk: &mut dyn Disk, log: &Log, now: Millis) {
         if self.records.is_between_batches() {
             let before = disk.bytes(Table::Names);
@@ -223,6 +222,7 @@ impl Index {
                 self.names.trim(disk, before);
             }
             self.records.begin_batch(disk, log.vector());
+            self.catalogue.save(disk, &self.records);
             self.owed = (if self.is_complete() { self.owed.1 } else { 0 }, 0);
         }
         self.records.step(disk, now);
@@ -290,7 +290,7 @@ impl Index {
 
     /// Takes in records that are exact as of the log's vector, after `fold_all`. They are trimmed as if they had changed at `rank`.
     pub fn adopt(&mut self, disk: &mut dyn Disk, records: Vec<(RecordId, Record)>, rank: Millis) {
-        self.catalogue = Catalogue::default();
+        self.catalogue.discard(disk, &self.records);
         for (id, record) in records {
             for (field, name) in record.names() {
                 self.names.add(Mention { record: id, field: field.into(), name });
@@ -324,7 +324,8 @@ impl Index {
     /// A mark may have been missed too, which the caller must record.
     pub fn start_over(&mut self, disk: &mut dyn Disk, log: &Log) {
         self.records.clear(disk, log);
-        (self.catalogue, self.owed) = Default::default();
+        self.catalogue.discard(disk, &self.records);
+        self.owed = (0, 0);
         self.links.flush(disk);
         self.names.trim(disk, 0);
     }

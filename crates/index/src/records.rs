@@ -120,6 +120,11 @@ impl Records {
         self.progress.from == self.progress.to
     }
 
+    /// What the rows are as of, once the present batch has been folded.
+    pub fn batch_end(&self) -> &VersionVector {
+        &self.progress.to
+    }
+
     pub fn is_as_of(&self, vector: &VersionVector) -> bool {
         self.progress.from == *vector
     }

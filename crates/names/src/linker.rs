@@ -18,8 +18,10 @@ use crate::writing::Writing;
 
 /// How many spellings of a word are looked up.
 const SPELLINGS: usize = 48;
-/// The spellings of so many words are remembered, which takes about 10 MB. A small linker remembers one for each person.
+/// The spellings of so many words are remembered, which takes about 10 MB. A small linker, as on a phone,
+/// remembers one for each person.
 const MAX_REMEMBERED: usize = 20_000;
+const SMALL: usize = 1000;
 /// Two words of a name must together resemble the entry's this much, or its only word the second much.
 const ENOUGH_FOR_TWO: f32 = 1.4;
 const ENOUGH_FOR_ONE: f32 = 0.7;
@@ -208,7 +210,7 @@ impl<K: Ord + Clone> Linker<K> {
         if part.is_joined || (part.is_initial() && part.writing != Writing::Hangul) {
             return vec![by_sound];
         }
-        if self.remembered.len() > self.len().min(MAX_REMEMBERED) {
+        if self.remembered.len() > if self.len() < SMALL { self.len() } else { MAX_REMEMBERED } {
             self.remembered.clear();
         }
         let Spellings { searched, found } = self.remembered.entry((part.word(), part.writing)).or_default();

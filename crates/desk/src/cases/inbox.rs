@@ -1,15 +1,17 @@
 //! Finds the records on which other camps have left notices that nobody here has read.
 //!
 //! The records say what is unread. A shelter finds them by following its changes. Whenever it may have missed one, as at
-//! a start, it reads every record, since a notice for this camp can be on any camp's.
+//! a start, it reads every record, since a notice for this camp can be on any camp's. A large shelter notes when it has
+//! followed its whole log, and a start that finds the same log reads nothing.
 //! Most phones hear of no changes, so each looks at the entries that were lately written at its desk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use floodline_api::{EntryId, IMPORT_KEY, Kind, RecordId, RecordView};
+use floodline_api::{DeviceId, EntryId, IMPORT_KEY, Kind, RecordId, RecordView};
 use floodline_node::{Change, Changes};
+use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -27,6 +29,26 @@ const LOOK_EVERY: Duration = Duration::from_secs(20);
 const ENTRIES_A_STEP: usize = 50;
 /// The records with unread notices. A start would not find those of another district again, nor a phone its older ones.
 const ROW: &str = "inbox";
+const CHECKPOINT_ROW: &str = "checkpoint-of-inbox";
+/// A checkpoint is made once the log has stood still for this long, by when the feed has told of all that is in it.
+const STILL_FOR: Duration = Duration::from_secs(3);
+/// The records of a shorter log are read in under a second.
+const FEWEST_ENTRIES_FOR_A_CHECKPOINT: u64 = 20_000;
+
+/// One state of one device's log. Another release may find other notices in it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct LogState {
+    release: String,
+    device: DeviceId,
+    entries: u64,
+}
+
+impl LogState {
+    async fn of(device: &Device) -> Outcome<Self> {
+        let (release, entries) = (env!("CARGO_PKG_VERSION").into(), device.status().await?.entries);
+        Ok(Self { release, device: device.handle.claims().device, entries })
+    }
+}
 
 /// How many unread notices each entry has.
 #[derive(Default)]
@@ -101,6 +123,11 @@ struct Collector {
     /// Changes may have been missed.
     must_read_all: bool,
     stored: Vec<RecordId>,
+    /// Nothing has been missed but what came before the start.
+    may_resume: bool,
+    needs_a_checkpoint: bool,
+    /// The log at the last try, if the feed has been silent since.
+    last_state: Option<LogState>,
 }
 
 /// Runs until the device stops.
@@ -115,7 +142,12 @@ pub async fn collect(device: Device, inbox: Arc<Inbox>) {
         unread: BTreeSet::new(),
         must_read_all: true,
         stored: Vec::new(),
+        may_resume: true,
+        needs_a_checkpoint: true,
+        last_state: None,
     };
+    let mut checkpoints = interval(STILL_FOR);
+    checkpoints.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let is_routine = tokio::select! {
             biased;
@@ -126,6 +158,12 @@ pub async fn collect(device: Device, inbox: Arc<Inbox>) {
                 received if collector.take(received.as_ref().ok()) => false,
                 _ => continue,
             },
+            _ = checkpoints.tick(), if collector.needs_a_checkpoint && collector.device.is_shelter() => {
+                // A failure costs only time at the next start.
+                let _ = collector.make_checkpoint().await;
+                checkpoints.reset();
+                continue;
+            }
         };
         if let Err(problem) = collector.look(is_routine).await {
             tracing::debug!(status = %problem.status, "the desk will look for messages again");
@@ -136,8 +174,9 @@ pub async fn collect(device: Device, inbox: Arc<Inbox>) {
 impl Collector {
     /// Returns whether there is anything to read at once. `changes` is missing if the feed has skipped some.
     fn take(&mut self, changes: Option<&Changes>) -> bool {
+        (self.needs_a_checkpoint, self.last_state) = (true, None);
         let Some(Changes::Written(changes)) = changes else {
-            self.must_read_all = true;
+            (self.must_read_all, self.may_resume) = (true, false);
             return false;
         };
         let is_only_imported = |change: &&Change| {
@@ -151,11 +190,34 @@ impl Collector {
         !self.changed.is_empty() || !self.unread.is_empty()
     }
 
+    async fn make_checkpoint(&mut self) -> Outcome<()> {
+        let device = self.device.new_session();
+        let state = LogState::of(&device).await?;
+        let is_still = self.last_state.replace(state.clone()).is_some_and(|last| last == state);
+        if state.entries < FEWEST_ENTRIES_FOR_A_CHECKPOINT {
+            self.needs_a_checkpoint = false;
+        } else if is_still && !self.must_read_all && self.changed.is_empty() && self.unread.is_empty() {
+            let checkpoint = (state, Vec::from_iter(self.inbox.entries().into_iter().map(|entry| entry.record)));
+            self.needs_a_checkpoint = false;
+            device.rows(move |rows| rows.put(CHECKPOINT_ROW, &checkpoint)).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes up the records that had unread notices at the checkpoint, if the log is still as it was then.
+    async fn resume(&mut self, device: &Device) -> Outcome<bool> {
+        let checkpoint = device.rows(|rows| Ok(rows.get::<(LogState, Vec<RecordId>)>(CHECKPOINT_ROW))).await?;
+        let Some((state, records)) = checkpoint.filter(|_| self.may_resume) else { return Ok(false) };
+        self.unread.extend(records);
+        Ok(state == LogState::of(device).await?)
+    }
+
     async fn read_all(&mut self, device: &Device) -> Outcome<()> {
         self.stored = device.rows(|rows| Ok(rows.get(ROW).unwrap_or_default())).await?;
         self.unread.extend(&self.stored);
         self.changed.extend(self.inbox.entries());
-        for kind in [Kind::Person, Kind::Sighting, Kind::Roster].into_iter().filter(|_| device.is_shelter()) {
+        let must_scan = device.is_shelter() && !self.resume(device).await?;
+        for kind in [Kind::Person, Kind::Sighting, Kind::Roster].into_iter().filter(|_| must_scan) {
             let mut records = device.every(kind);
             while let Some(view) = records.next().await? {
                 self.changed.extend(entries_in_cases(&view));

@@ -2,21 +2,25 @@
 //!
 //! It has a row of about 60 bytes for each record, so a page scans memory and then reads only its own records. A row is
 //! added whenever a listed field changes, and none is removed: every candidate is checked against its record, so a stale
-//! row costs only a read. Nothing is stored. Requests for lists build it, a step each. See journal/sorted-lists.md.
+//! row costs only a read. Requests for lists build it, or load its `stored` copy, a step each.
+//! See journal/sorted-lists.md.
 
+mod stored;
 mod table;
 #[cfg(test)]
 mod tests;
 mod texts;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use floodline_api::{Facets, Window};
 use floodline_disk::Disk;
 use floodline_membership::Membership;
 use floodline_record::{AGAIN, DeviceId, Kind, Record, RecordId, Update, is_note};
+use serde::{Deserialize, Serialize};
 
+use self::stored::{Change, Progress, Stored};
 use self::table::Table;
 use super::records::Records;
 use super::sorted::{First, MAX_SORTED, outline};
@@ -31,7 +35,7 @@ const STEPS_A_PAGE: usize = 8;
 /// Some records, and the id to go on from if there may be more.
 pub(super) type Page = (Vec<(RecordId, Record)>, Option<RecordId>);
 
-#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
 enum Extent {
     #[default]
     Nothing,
@@ -41,12 +45,25 @@ enum Extent {
 
 #[derive(Default)]
 pub(super) struct Catalogue {
-    extent: Extent,
+    progress: Progress,
+    stored: Stored,
     tables: BTreeMap<Kind, Table>,
-    /// The records within the extent that need a new row.
-    changed: BTreeSet<RecordId>,
     /// For each device whose camp has no known name yet: what stands for the name, and the records whose rows have that.
-    provisional: BTreeMap<DeviceId, (Option<String>, BTreeSet<RecordId>)>,
+    provisional: Provisional,
+}
+
+type Provisional = BTreeMap<DeviceId, (Option<String>, Vec<RecordId>)>;
+
+fn apply(tables: &mut BTreeMap<Kind, Table>, provisional: &mut Provisional, change: Change) {
+    match change {
+        Change::Row(kind, row, guesses) => {
+            for (device, camp) in guesses {
+                provisional.entry(device).or_insert((camp, Vec::new())).1.push(row.record);
+            }
+            tables.entry(kind).or_default().push(row);
+        }
+        Change::Renamed(device) => _ = provisional.remove(&device),
+    }
 }
 
 /// What the catalogue is derived from.
@@ -63,21 +80,50 @@ fn may_change_a_row(update: &Update) -> bool {
 }
 
 impl Catalogue {
-    pub fn note(&mut self, update: &Update) {
-        if Extent::Through(update.record()) <= self.extent && may_change_a_row(update) {
-            self.changed.insert(update.record());
+    pub fn open(disk: &dyn Disk, records: &Records) -> Self {
+        let (stored, progress) = Stored::open(disk, records);
+        Self { stored, progress, ..Self::default() }
+    }
+
+    /// It must be called whenever the records begin a batch.
+    pub fn save(&mut self, disk: &mut dyn Disk, records: &Records) {
+        if !self.stored.save(disk, records, &self.progress) {
+            *self = Self::default();
         }
     }
 
-    /// Whether more records have changed than a page should have to wait for.
-    pub fn has_work(&self) -> bool {
-        self.changed.len() > CHANGES_A_STEP
+    /// The records have changed in ways that it has not been told of.
+    pub fn discard(&mut self, disk: &mut dyn Disk, records: &Records) {
+        *self = Self { stored: Stored::void(), ..Self::default() };
+        self.save(disk, records);
     }
 
-    /// Adds rows for a few of the records that have changed.
+    pub fn note(&mut self, update: &Update) {
+        if Extent::Through(update.record()) <= self.progress.extent && may_change_a_row(update) {
+            let is_new = self.progress.changed.insert(update.record());
+            self.progress.outdated += u64::from(is_new && !update.is_create());
+        }
+    }
+
+    /// Whether more records have changed than a page should have to wait for, or many rows are unsaved.
+    pub fn has_work(&self) -> bool {
+        self.progress.changed.len() > CHANGES_A_STEP || self.stored.is_due()
+    }
+
+    pub fn is_save_due(&self) -> bool {
+        self.stored.is_due()
+    }
+
+    /// Loads some stored rows, or if there are no more, adds rows for a few of the records that have changed.
     pub fn refresh_some(&mut self, from: Sources) {
+        if !self.stored.is_loaded() {
+            if !self.stored.load_some(from.disk, |change| apply(&mut self.tables, &mut self.provisional, change)) {
+                *self = Self { stored: Stored::void(), ..Self::default() };
+            }
+            return;
+        }
         for _ in 0..CHANGES_A_STEP {
-            let Some(id) = self.changed.pop_first() else { return };
+            let Some(id) = self.progress.changed.pop_first() else { return };
             if let Some(record) = from.records.get(from.disk, id) {
                 self.add(from.membership, id, &record);
             }
@@ -86,16 +132,33 @@ impl Catalogue {
 
     fn add(&mut self, membership: &Membership, id: RecordId, record: &Record) {
         let Some(origin) = record.origin else { return };
-        let provisional = RefCell::new(&mut self.provisional);
+        let guesses = RefCell::new(BTreeMap::new());
         let home_camp = |device| {
             let camp = membership.home_camp(device);
             if !membership.knows_home_camp(device) {
-                provisional.borrow_mut().entry(device).or_insert_with(|| (camp.clone(), BTreeSet::new())).1.insert(id);
+                guesses.borrow_mut().insert(device, camp.clone());
             }
             camp
         };
         let facets = Facets::of(&outline(|_, field| Facets::reads(field), id, record, home_camp));
-        self.tables.entry(origin.kind).or_default().push(id, facets);
+        let mut text = String::new();
+        let row = self.tables.entry(origin.kind).or_default().row_for(id, &facets, &mut text);
+        self.progress.rows += 1;
+        self.make(Change::Row(origin.kind, row, guesses.take().into_iter().collect()));
+    }
+
+    fn make(&mut self, change: Change) {
+        self.stored.note(&change);
+        apply(&mut self.tables, &mut self.provisional, change);
+    }
+
+    /// Has new rows made for the records whose camps were guessed at wrongly.
+    fn note_renamed_camps(&mut self, membership: &Membership) {
+        let renamed = self.provisional.iter().filter(|&(&device, (camp, _))| *camp != membership.home_camp(device));
+        for device in Vec::from_iter(renamed.map(|(&device, _)| device)) {
+            self.progress.changed.extend(&self.provisional[&device].1);
+            self.make(Change::Renamed(device));
+        }
     }
 
     /// The first `limit` records in the window, among those after `after`. Until the catalogue is whole, it gives an
@@ -108,10 +171,12 @@ impl Catalogue {
         after: Option<RecordId>,
         limit: usize,
     ) -> Option<Page> {
-        let renamed = self.provisional.extract_if(.., |&device, (camp, _)| *camp != from.membership.home_camp(device));
-        self.changed.extend(renamed.flat_map(|(_, (_, records))| records));
+        let was_loaded = self.stored.is_loaded();
+        if was_loaded {
+            self.note_renamed_camps(from.membership);
+        }
         (0..STEPS_A_PAGE).for_each(|_| self.refresh_some(from));
-        if !self.build_some(from) || !self.changed.is_empty() {
+        if !was_loaded || !self.build_some(from) || !self.progress.changed.is_empty() {
             return Some((Vec::new(), Some(after.unwrap_or_default())));
         }
 
@@ -132,14 +197,14 @@ impl Catalogue {
 
     /// Returns whether it has every record.
     fn build_some(&mut self, from: Sources) -> bool {
-        let after = match self.extent {
+        let after = match self.progress.extent {
             Extent::Nothing => None,
             Extent::Through(id) => Some(id),
             Extent::Everything => return true,
         };
         let add = |id, record: Record| self.add(from.membership, id, &record);
         let through = from.records.each_after(from.disk, after, BYTES_A_STEP, add);
-        self.extent = through.map_or(Extent::Everything, Extent::Through);
+        self.progress.extent = through.map_or(Extent::Everything, Extent::Through);
         through.is_none()
     }
 }

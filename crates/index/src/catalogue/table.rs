@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Description, Facets, Place, SortKey, Window, is_unspaced, relatives_in, stems};
+use floodline_api::{Description, Facets, Place, SortKey, Stem, Window, is_unspaced, relatives_in, stems};
 use floodline_context::rows::fingerprint;
 use floodline_names::{Lookalikes, Sex};
 use floodline_record::RecordId;
+use serde::{Deserialize, Serialize};
 
 use super::texts::{Needle, Texts};
 
@@ -23,6 +24,32 @@ struct Row {
     key_bytes: u16,
     /// Its name has not been read, so it passes every filter.
     is_unnamed: bool,
+}
+
+/// A row as it is added, and as it is stored.
+#[derive(Serialize, Deserialize)]
+pub(super) struct NewRow<'a> {
+    pub record: RecordId,
+    place: u32,
+    /// Only if no earlier row has that place.
+    new_place: Option<Box<NewPlace>>,
+    age: Option<(u32, u32)>,
+    /// As it was written.
+    sex: &'a str,
+    key_bytes: u16,
+    is_unnamed: bool,
+    text: &'a str,
+    stems: Vec<Stem>,
+    relatives: &'a str,
+    unspaced: &'a str,
+}
+
+#[derive(Serialize, Deserialize)]
+struct NewPlace {
+    id: u64,
+    camp: String,
+    text: String,
+    stems: Vec<Stem>,
 }
 
 #[derive(Default)]
@@ -71,23 +98,45 @@ fn rank(text: &[u8], record: RecordId) -> Rank<'_> {
 }
 
 impl Table {
-    pub fn push(&mut self, record: RecordId, facets: Facets) {
+    /// It must be pushed before another is made. `text` is room for the row's text.
+    pub fn row_for<'a>(&self, record: RecordId, facets: &'a Facets, text: &'a mut String) -> NewRow<'a> {
         let Facets { key, names, places, description, stems: own_stems } = facets;
-        let place_id = u64::from_le_bytes(fingerprint(&Vec::from_iter(places.iter().map(|it| (&it.name, &it.camp)))));
-        let place = *self.place_numbers.entry(place_id).or_insert_with(|| {
+        let id = u64::from_le_bytes(fingerprint(&Vec::from_iter(places.iter().map(|it| (&it.name, &it.camp)))));
+        let known = self.place_numbers.get(&id).copied();
+        let new_place = known.is_none().then(|| {
             let first = places.first().cloned().unwrap_or_else(Place::default);
-            self.camps.push(first.key().0.into());
-            self.places.push(&Window::fold_places(&places), stems(&first.name))
+            Box::new(NewPlace { id, camp: first.key().0, text: Window::fold_places(places), stems: stems(&first.name) })
         });
+        *text = [key, names.as_deref().filter(|names| names != key).unwrap_or_default()].concat();
+        NewRow {
+            record,
+            place: known.unwrap_or(self.places.len() as u32),
+            new_place,
+            age: description.age,
+            sex: &description.sex,
+            key_bytes: u16::try_from(key.len()).expect("each part of a key is cut short"),
+            is_unnamed: names.is_none(),
+            text,
+            stems: own_stems.clone(),
+            relatives: &description.relatives,
+            unspaced: if description.words.contains(is_unspaced) { &description.words } else { "" },
+        }
+    }
+
+    pub fn push(&mut self, row: NewRow) {
+        let NewRow { record, place, new_place, age, sex, key_bytes, is_unnamed, text, stems, relatives, unspaced } =
+            row;
+        if let Some(new) = new_place {
+            self.camps.push(new.camp.into());
+            self.place_numbers.insert(new.id, self.places.push(&new.text, new.stems));
+        }
         let next_traits = self.traits_numbers.len() as u32;
-        let traits = *self.traits_numbers.entry((description.age, Sex::parse(&description.sex))).or_insert(next_traits);
-        let key_bytes = u16::try_from(key.len()).expect("each part of a key is cut short");
-        self.rows.push(Row { record, place, traits, key_bytes, is_unnamed: names.is_none() });
-        let others = names.filter(|names| *names != key).unwrap_or_default();
-        let number = self.texts.push(&(key + &others), own_stems);
-        relatives_in(&description.relatives).for_each(|name| self.relatives.add(name, number));
-        if description.words.contains(is_unspaced) {
-            self.unspaced.push((number, description.words.into()));
+        let traits = *self.traits_numbers.entry((age, Sex::parse(sex))).or_insert(next_traits);
+        self.rows.push(Row { record, place, traits, key_bytes, is_unnamed });
+        let number = self.texts.push(text, stems);
+        relatives_in(relatives).for_each(|name| self.relatives.add(name, number));
+        if !unspaced.is_empty() {
+            self.unspaced.push((number, unspaced.into()));
         }
     }
 

@@ -75,11 +75,27 @@ impl Shelter {
         self.records.gather(&Log::default(), &update);
         self.catalogue.note(&update);
         if self.writes.is_multiple_of(700) {
-            self.records.begin_batch(&mut self.disk, &Default::default());
-            while self.records.backlog() > 0 {
-                self.records.step(&mut self.disk, Millis(0));
-            }
+            self.fold();
         }
+    }
+
+    fn fold(&mut self) {
+        self.records.begin_batch(&mut self.disk, &Default::default());
+        self.catalogue.save(&mut self.disk, &self.records);
+        while self.records.backlog() > 0 {
+            self.records.step(&mut self.disk, Millis(0));
+        }
+    }
+
+    /// Returns how many rows it finds on disk.
+    fn restart(&mut self) -> u64 {
+        self.fold();
+        self.catalogue = Catalogue::open(&self.disk, &self.records);
+        self.catalogue.progress.rows
+    }
+
+    fn build(&mut self) {
+        while self.page(Kind::Person, &Window::default()).1.is_some() {}
     }
 
     fn window(&mut self) -> Window {
@@ -133,4 +149,32 @@ fn it_gives_the_same_pages_as_reading_every_record_while_records_change_and_camp
     shelter.check_some_windows();
     shelter.membership.name_camp_of(stranger.claims.device, "Isle".into());
     shelter.check_some_windows();
+}
+
+#[test]
+fn a_start_loads_the_stored_rows_and_builds_them_again_if_any_are_lost() {
+    let mut shelter = Shelter::new();
+    (0..9000).for_each(|_| shelter.write());
+    shelter.build();
+    assert!(shelter.restart() >= shelter.ids.len() as u64);
+
+    // These changes are saved, and a camp gets its name, before any row has been loaded.
+    (0..800).for_each(|_| shelter.write());
+    let stranger = shelter.stranger.clone();
+    assert!(shelter.membership.admit(&stranger));
+    shelter.membership.name_camp_of(stranger.claims.device, "Isle".into());
+    assert!(shelter.restart() > 0);
+    shelter.build();
+    shelter.check_some_windows();
+    let rows = shelter.restart();
+    shelter.check_some_windows();
+    assert_eq!(shelter.restart(), rows, "a start with no news adds rows");
+
+    shelter.disk.delete(floodline_disk::Table::Names, b"c\0\0\0\x01");
+    shelter.restart();
+    shelter.build();
+    shelter.check_some_windows();
+
+    shelter.catalogue.discard(&mut shelter.disk, &shelter.records);
+    assert_eq!((shelter.restart(), shelter.disk.bytes(floodline_disk::Table::Names)), (0, 0));
 }

@@ -1,8 +1,8 @@
 //! A column of short folded texts that can be filtered by the million.
 
-use std::collections::BTreeMap;
-
 use floodline_api::Stem;
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 
 /// A Bloom filter of the pairs of adjacent letters in a text.
 fn signature(text: &str) -> u64 {
@@ -37,7 +37,7 @@ pub(super) struct Texts {
     ends: Vec<u32>,
     signatures: Vec<u64>,
     /// For each stem, the numbers of the texts that were added with it, in order.
-    postings: BTreeMap<Stem, Vec<u32>>,
+    postings: HashMap<Stem, Vec<u32>, FixedState>,
 }
 
 impl Texts {

@@ -223,6 +223,9 @@ impl Replica {
             }
             Query::List(list) => {
                 let (records, next) = self.log.list(disk, list, &self.membership);
+                if list.window.is_some() && self.log.index().has_lists_to_save() && !self.is_read_only {
+                    self.fold_soon();
+                }
                 shortened(Answer::Page { records, next, scope }, MAX_ANSWER_BYTES, |_| 0)
             }
         }
