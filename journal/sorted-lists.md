@@ -40,7 +40,7 @@ At the 8 microseconds a record measured above, a page of 2.5 million reports wou
 | **A catalogue in memory, with each record's folded name** | Chosen. A scan of about 80 MB finds a page's records. Nothing is stored, so no format changes, and simulated devices never build one |
 
 Rows are only added, and each candidate is checked against its record. With a million reports, a filter that fits nothing took 11.6 ms of CPU, and 3.2 ms once all its words were tested against one signature.
-The catalogue takes about 65 bytes a record. Its cost is that it is built again after each start, and a list that is asked for meanwhile waits. Storing it is the next step.
+The catalogue takes about 65 bytes a record. Its cost is that it is built again after each start, and a list that is asked for meanwhile waits. It has [since been stored](what-a-start-rebuilds.md).
 
 **Totals** need the desk's rules for links, so they are kept there, and follow the feed of changes. Counting a million reports once took 44 s of CPU, and each later visit 10 ms.
 The count starts only at the first visit, since most shelters never open that page.
