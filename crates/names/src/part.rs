@@ -1,7 +1,7 @@
 //! One part of a name, such as a given name or a surname, and how well two parts agree.
 
 use crate::lexicon::{self, Known, Relation};
-use crate::sounds::{Script, consonant_families, distance, is_vowel, sounds_in};
+use crate::sounds::{LeastDistance, MAX_SOUNDS, Script, consonant_families, distance, is_vowel, sounds_in};
 use crate::spelling::{Word, slips};
 use crate::writing::Writing;
 
@@ -15,7 +15,7 @@ const SHORTEST_TO_SLIP: usize = 4;
 /// From this many letters, a word is still recognisable after two slips, or with another first letter.
 const LONG: usize = 8;
 /// A word that begins another may be its short form, if it has this many sounds.
-const SHORTEST_BEGINNING: usize = 3;
+pub(crate) const SHORTEST_BEGINNING: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Fit {
@@ -52,21 +52,26 @@ struct Heard<'a> {
 }
 
 impl Heard<'_> {
-    fn fit(self, other: Self) -> Option<Fit> {
+    /// Which of the two is the plain one, the script to compare them in, and the distances of a close and a loose fit.
+    fn terms(self, other: Self) -> (Self, Self, Script, [u32; 2]) {
         let (plain, foreign) = if self.script <= other.script { (self, other) } else { (other, self) };
         let script = if plain.script == foreign.script { Script::Alphabet } else { foreign.script };
         let length = match script {
             Script::Alphabet => (plain.sounds.len() + foreign.sounds.len()).div_ceil(2),
             _ => plain.sounds.len().min(foreign.sounds.len()),
         };
-        let allowed = |tenths: u32| tenths * length as u32 / 10;
         let loose = if script == Script::Alphabet { LOOSE } else { LOOSE_ACROSS_SCRIPTS };
-        let to = |sounds: &[u8]| distance(plain.sounds, sounds, script, allowed(loose));
+        (plain, foreign, script, [CLOSE, loose].map(|tenths| tenths * length as u32 / 10))
+    }
+
+    fn fit(self, other: Self) -> Option<Fit> {
+        let (plain, foreign, script, [close, loose]) = self.terms(other);
+        let to = |sounds: &[u8]| distance(plain.sounds, sounds, script, loose);
         // The normal form has one letter for the Arabic endings of Ali and of Huda.
         let may_end_in_a = script == Script::Unvowelled && foreign.writing == Writing::Arabic;
         let ending_in_a = foreign.sounds.strip_suffix(b"i").filter(|_| may_end_in_a).and_then(to);
         let distance = to(foreign.sounds).into_iter().chain(ending_in_a).min()?;
-        Some(if distance <= allowed(CLOSE) { Fit::Close } else { Fit::Loose })
+        Some(if distance <= close { Fit::Close } else { Fit::Loose })
     }
 }
 
@@ -176,12 +181,37 @@ impl Part {
             && !self.is_listed_as(other)
     }
 
-    /// Whether a word with these sounds and consonant families may fit this by more than a list or a slip. It is much
-    /// quicker than making that word's `Part`, and passes every word that does.
-    pub fn may_sound_like(&self, sounds: &[u8], families: u8, script: Script, writing: Writing) -> bool {
-        let begin_alike = self.sounds.first_chunk::<SHORTEST_BEGINNING>().is_some_and(|it| sounds.starts_with(it));
-        begin_alike
-            || (are_near(self.families, families) && self.heard().fit(Heard { sounds, script, writing }).is_some())
+    pub fn families(&self) -> u8 {
+        self.families
+    }
+
+    /// Whether a word with these sounds, script and writing may fit this by more than a list or a slip. It is much
+    /// quicker than making that word's `Part`, and passes every word that does, if that `may_be_near` too.
+    pub fn sound_test(&self) -> impl Fn(&[u8], Script, &dyn Fn() -> Writing) -> bool {
+        let bounds = [Script::Alphabet, Script::Unvowelled, Script::Syllabic].map(|script| {
+            let terms = |sounds| self.heard().terms(Heard { sounds, script, writing: Writing::Latin });
+            let compared_in = terms(&[]).2;
+            // An Arabic word's last sound may be left off, which saves at most its gap.
+            let slack = if compared_in == Script::Unvowelled { 4 } else { 0 };
+            let allowed: [_; MAX_SOUNDS + 1] =
+                std::array::from_fn(|length| terms(&[0; MAX_SOUNDS][..length]).3[1] + slack);
+            (LeastDistance::new(&self.sounds, compared_in, self.script <= script), allowed)
+        });
+        move |sounds, script, writing| {
+            let (least, allowed) = &bounds[script as usize];
+            least.to(sounds) <= allowed[sounds.len()]
+                && self.heard().fit(Heard { sounds, script, writing: writing() }).is_some()
+        }
+    }
+
+    /// Whether a word with these consonant families is worth a `sound_test`.
+    pub fn may_be_near(&self, families: u8) -> bool {
+        are_near(self.families, families)
+    }
+
+    /// The first sounds, which a short form shares with its name.
+    pub fn beginning(&self) -> Option<&[u8; SHORTEST_BEGINNING]> {
+        self.sounds.first_chunk()
     }
 
     /// Joining gives many more pairs the chance to agree, so they must agree closely, and in their consonants.
@@ -234,5 +264,30 @@ impl Part {
         let stem = self.sounds.strip_suffix(b"ie").or(self.sounds.strip_suffix(b"i"));
         let stem = stem.filter(|stem| stem.len() > SHORTEST_BEGINNING).unwrap_or(&self.sounds);
         stem.len() >= SHORTEST_BEGINNING && self.sounds.len() < other.sounds.len() && other.sounds.starts_with(stem)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::spelling::written_words;
+
+    #[test]
+    fn the_sound_test_passes_just_the_words_that_fit_by_sound() {
+        let listed = include_str!("../data/given-names.txt").lines().filter(|line| !line.starts_with('#'));
+        let foreign = "محمد علي هدى حداد عبدالله مصطفى שרה דוד יוסף राम सीता मोहम्मद Иван Юлия สมชาย".split(' ');
+        let words = listed.flat_map(|line| line.split([' ', ':'])).chain(foreign).filter(|word| !word.is_empty());
+        let part = |(word, writing): (Word, Writing)| {
+            let script = if word[0].is_ascii_uppercase() { Script::Unvowelled } else { Script::Alphabet };
+            Part::new(word.to_ascii_lowercase(), script, writing, false)
+        };
+        let parts = Vec::from_iter(words.flat_map(written_words).map(part));
+        for ours in &parts {
+            let test = ours.sound_test();
+            for theirs in &parts {
+                let passes = test(&theirs.sounds, theirs.script, &|| theirs.writing);
+                assert_eq!(passes, ours.fit_by_sound(theirs).is_some(), "{:?}, {:?}", ours.spelt, theirs.spelt);
+            }
+        }
     }
 }
