@@ -6,11 +6,13 @@ Single bugs are in [bugs/](bugs/README.md).
 Entries use the words and the file names of their time. The code now says *segment* for slice, *bundle* for parcel, *cache* for pocket, *lease* for loan, *position* for place, *membership* for roll and *gossip state* for board.
 
 - [A handheld's memory, and how far back it remembers names](a-handhelds-memory.md)
+- [Notes on other districts' records](addenda.md)
 - [The baseline](baseline.md)
 - [What an idle handheld hears](battery.md)
 - [Slices behind a lost place](blocked-slices.md)
 - [Bugs in the protocol](bugs.md)
 - [Build and test times](build-and-test-times.md)
+- [Camps under a backlog](camps-under-a-backlog.md)
 - [A handheld that has shown what no log has](carrying-on.md)
 - [Changes to the fault tests, reviewed](checker-reviews.md)
 - [Checking the promises](checking-the-promises.md)
@@ -70,6 +72,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [A pocket that stands still](rescuing-pockets.md)
 - [Rolling out to a camp](roll-out.md)
 - [Where bodies go, and whether the score earns its place](routing-bodies.md)
+- [Search on all cores](search-on-all-cores.md)
 - [The first and last bytes of a pass](short-contacts.md)
 - [Simulating a province](simulating-a-province.md)
 - [Small and full phones at a border](small-devices-at-borders.md)
@@ -85,5 +88,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Copies in transit](transit.md)
 - [Writing from a stranger's phone](visitors.md)
 - [What a device waits for after a repair or a wipe](waiting-after-a-repair.md)
+- [What a start rebuilds](what-a-start-rebuilds.md)
 - [Where the processor's time goes](where-the-time-goes.md)
 - [Each writer answers for its own copies](writers-own-their-copies.md)
+- [Writes first under overload](writes-before-pages.md)
