@@ -29,9 +29,30 @@ A tally of the bytes of each kind of message, and the radio's own counters, show
 | Notices of held-back writes come from one sum for each writer, and only those that may have changed are computed | `hub/runs.rs` |
 | One queue holds the messages that wait for the keepers. A member's evidence is merged as it leaves | `hub/holding_back.rs` |
 | Members that subscribe together share one reading of the log | `hub/subscription.rs` |
+| A hub pauses for three times as long as such a reading took, and a handheld remembers which segments touch which records | `hub/subscription.rs`, `log/src/since.rs` |
+| A hub that is catching up stays in office for half a second longer for each member beyond eight | `camp/election.rs` |
 | A turn that still reads or writes rows keeps its beacon, for up to 20 seconds | `node/src/field/watchdog.rs` |
 
-RESULTS
+## What each step gained
+
+Each row is one run of a development build, on 32 cores with a load of 40 to 220. **Bytes and CPU time can be trusted, and wall times are pessimistic.**
+Builds took too long to time every rule by itself, so each row has all those above it. In each run 200 real processes write alone, and then come back to their laptop.
+
+| 15,000 writes on a radio of 2 Mbps | custodied | the laptop received | the phones received | the laptop's CPU |
+| --- | --- | --- | --- | --- |
+| Sealing, the relay's rules, one queue, and waiting writes sent once | None in 136 s | 5.5 MB | 13.0 MB | 21 s |
+| And the relay's clock starts when holders come | 1,425 in 107 s | 5.6 MB | 94 MB | 23 s |
+| And eight at a time, fewer receipts, no dialling in a crowd, and shared readings | **All in 73 s** | 4.7 MB | 8.6 MB | 11 s |
+
+With that last build, 40,000 writes on loopback were custodied in **39 s**. The laptop received 290 bytes for each, and took 10 s of CPU and 100 MB of memory.
+Its profile is then flat: 18% is coding summaries, 14% matching names, 9% looking at exchanges, 6% reading for subscriptions and 5% the relay.
+
+| other runs | before | after |
+| --- | --- | --- |
+| `fork --draft`: the share of notices of held-back writes, in hours 11 and 12 | 51% at `c3f2551` | Under 5% |
+| The same 15,000 on loopback, with the laptop wiped when it has 64% and back 10 s later | Not run | Custodied 86 s after the return |
+| 15,000 written beside the laptop at 2 Mbps, before evidence was merged | Not run | 79% custodied in 122 s. Evidence for all 200 then left at once, 2 MB of it, and most links were lost |
+
 
 ## What was tried and lost
 
@@ -39,10 +60,15 @@ RESULTS
   gives its camp only 1.2 seconds to tell it. We mended the relay's clock instead.
 - **Walking only the held-back writes that lack more than their writer's previous one.** We guessed that those are few. In `fork --draft` most posted phones
   edit records from their old district, so nearly every write is one, and notices still took 56% of the time.
+- **Restarting the relay's clock for every write.** The story `wiped-phone-takes-back-as-many-records-as-fit` then failed: its phone was no longer filled with
+  heavy copies in its first seconds. Heavy writes gain most from the relay, so only those under 8 KB wait for the log.
+- **A pause between readings that went by their length alone.** A phone hub with a fifth of a core still spent 87% of its time decoding, since each pause was over
+  before the reading that began it.
 - **Not following a member's log until its turn** needs no pause. But the member then says that it has sent everything, and the hub asks for its writes again.
 
 ## What is still so
 
+- [A camp of 200 that loses its laptop in the middle of a backlog](bugs/crowd-loses-its-laptop-under-a-backlog.md) can take many minutes.
 - A held-back write that depends on another writer's is said to wait for all that that writer's held-back writes wait for, even its later ones.
 - Sealing and decoding still run on the replica's thread. Each step is one segment of at most 2 MB, or one reading of the log.
 - A keeper that drops its link is replaced, and its successor is sent the waiting writes.
