@@ -10,6 +10,8 @@ mod enrolment;
 mod full_drives;
 mod keys;
 mod links;
+mod locks;
+mod mixed_folders;
 mod photos;
 #[path = "../../../lab/tests/desk/ports.rs"]
 mod ports;
