@@ -103,6 +103,30 @@ fn a_laptop_that_is_set_up_at_its_desk_starts_only_with_a_password_or_the_fleets
 }
 
 #[test]
+fn a_desk_that_already_has_staff_is_protected_from_its_page_and_follows_their_accounts() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    site.serve("desk");
+    site.with_password("desk", "staff amy", "high ground").unwrap();
+    site.with_password("desk", "staff bo", "another password").unwrap();
+    let signed_in = site.browse("desk", "POST /sign-in", AMY);
+    let cookie = signed_in.lines().find_map(|line| line.strip_prefix("set-cookie: ")?.split(';').next()).unwrap();
+    let as_amy = |route, form| browse(site.addresses("desk").api.unwrap(), route, cookie, form);
+    let opens = |name: &str, password| {
+        site.with_password("desk", &format!("verify --in-clear --unlock-as {name}"), password).is_ok()
+    };
+    assert!(as_amy("GET /staff", "").contains("/staff/protect"));
+    as_amy("POST /staff/protect", "own_password=low+ground");
+    assert_eq!(site.protection("desk"), "unprotected");
+    as_amy("POST /staff/protect", "own_password=high+ground");
+    assert!(opens("amy", "high ground") && !opens("bo", "another password"));
+    assert!(as_amy("POST /staff/remove", "name=amy&own_password=high+ground").contains("sign in once"));
+
+    site.browse("desk", "POST /sign-in", "name=bo&password=another+password");
+    as_amy("POST /staff/remove", "name=amy&own_password=high+ground");
+    assert!(!opens("amy", "high ground") && opens("bo", "another password"));
+}
+
+#[test]
 fn a_kill_between_the_two_copies_of_the_key_leaves_no_open_copy_after_the_next_start() {
     let mut site = Site::with(&["desk,shelter,North"]);
     let secrets = Secrets::of(&site, "desk", &WORDS).and_its_folder_key();
