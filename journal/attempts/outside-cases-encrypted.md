@@ -1,6 +1,7 @@
-# Outside cases that read a store in clear
+# Outside cases that look inside an encrypted store
 
-[The patch](outside-cases-encrypted.patch) mends the outside cases for [encrypted stores](../encryption-at-rest.md). Apply it with `patch -p1` in the folder that has `checks/`. Nobody but its author has reviewed it.
+Some outside cases find a row in `store.db` in order to damage it, or read the store with SQLite. Since the store is encrypted, most of them end in an error.
+Four cases of the group `store` use `lose_block_with`, which falls back to the last block, so they hold without their trigger.
 
-- Five helpers found a row by its text in `store.db`. They now find it in the output of `floodline verify --in-clear`, which keeps each byte in its place, and damage the same bytes of the real file. No limit or verdict changes.
-- In `ops-repair-forgets-revocation`, the stolen handheld wrote after it had been turned away. It is now locked by then. So it starts from a copy of its folder from before that, writes out of range, and then comes back. The verdict is the same.
+[The patch](outside-cases-encrypted.patch) has them look in the output of `floodline verify --in-clear`, and spoil the file at the same place. It changes no trigger, limit or verdict, and still works with a program that does not encrypt.
+Apply it with `patch -p1` in the folder that has `checks/`. The checker of [the twenty-third review](../checker-reviews.md) wrote it, and nobody else has reviewed it.

@@ -5,6 +5,7 @@
 //! waiting, sync once, and act. The other does the waiting on sockets. Clients reach the first through a
 //! [`Handle`], as the HTTP API does, and other devices reach it through its [`Surroundings`].
 
+mod admission;
 mod changes;
 mod config;
 mod desk_backup;
@@ -29,8 +30,10 @@ mod revocation;
 pub mod stamped;
 mod surroundings;
 mod time;
+mod turns;
 mod unsaved;
 
+pub use admission::Overloaded;
 pub use changes::{Change, Changes};
 pub use config::{Config, ThinLink};
 pub use desk_backup::DeskBackup;
@@ -49,7 +52,7 @@ pub use key_files::FleetFile;
 pub use keyring::Keyring;
 pub use known_devices::{DeviceFilter, KnownDevice};
 pub use node::{Node, Setup, StartError};
-pub use surroundings::{Bell, Surroundings};
+pub use surroundings::{Bell, Pulse, Surroundings};
 
 /// Fresh randomness from the operating system.
 pub fn random<const N: usize>() -> [u8; N] {
