@@ -813,6 +813,9 @@ This review is model-made, by reading. No story changed, the judge is unchanged,
 | `a_witness_refuses_a_draft_that_leaves_out_an_updates_past` became `a_hub_cannot_have_a_write_shown_abroad_before_its_past` | **WEAKER.** It has no control, so it passes if the core is refused for any reason | Demand that the write is shown once its past has come |
 | `an_edition_and_a_segment_in_transit_are_each_pinned_until_they_have_custody` became a test of a core | **Slightly WEAKER.** A core that simply vanished would pass | Demand the exact bytes, as before |
 
+The author then made all five good, and the reviewer read that change (`528cc929`). `known_bug_a_ruling_undoes_what_two_vouchers_have_forged` and the planted bug `apply-a-core-and-its-segment` are new.
+The model plays 20,000 worlds again, and still leaves out replays to caches and receipts. The reviewer did not run the planted bugs.
+
 ### Replaced by a test as strict, or stricter
 
 | the test that has gone | its replacement | verdict |
@@ -827,3 +830,15 @@ This review is model-made, by reading. No story changed, the judge is unchanged,
 | `the_home_district_rebuilds_an_edition_from_its_header` | `a_core_that_comes_home_first_gives_way_to_its_segment_and_counts_once` | The mechanism has gone. The new test holds the case that takes its place |
 | `a_level_follows_the_road_and_does_not_flap_at_a_threshold` and `devices_that_one_key_enrols_later_have_different_witness_tags` | None | Their code has gone, and neither held a promise |
 | `a_border_carrier_may_drop_editions_without_receipts_and_a_home_truck_may_not_drop_segments`, `a_camp_that_a_map_moves_exports_the_texts_that_it_had_published`, `a_carried_write_that_an_edition_shows_is_placed_again_only_if_its_camp_stays_silent`, `a_drive_gives_the_texts_of_segments_for_which_an_edition_stood`, `a_handover_gives_the_segments_for_which_an_edition_stood`, `a_hub_from_another_district_serves_members_that_have_its_old_segments_only_as_editions`, `a_record_from_an_edition_has_no_digest_and_opens_by_its_writers_proof`, `a_repaired_shelter_takes_its_editions_back`, `a_restored_laptop_waits_for_the_editions_that_its_camp_has_had`, `a_wiped_laptop_catches_up_from_the_editions_of_what_it_had_pledged`, `an_edition_of_bulky_summaries_is_no_larger_than_a_full_segment`, `another_districts_edition_goes_ahead_of_older_segments`, `editions_keep_their_ordering_rules`, `real_devices_take_in_every_edition_across_restarts_and_the_shelter_finds_the_names` and `with_districts_its_sighting_crosses_the_border_in_an_edition_and_is_opened_there` | The same tests, renamed for cores | AS STRICT, for cores. Stored editions, which stay valid, now have three tests, and none of them repairs or wipes a device |
+
+## A twenty-fifth review: locks, addenda, backlogs and search
+
+This review is model-made, by reading. No test has gone, and the judge and the stories have lost no line.
+
+| change | verdict |
+| --- | --- |
+| In `one_code_admits_its_stated_number_of_phones_and_each_can_be_revoked_alone`, the stolen phone writes out of range, and then returns | STRICTER. It still offers a write that was made after the ruling. The desk must now lack that write, and the phone must be locked |
+| [The outside case `ops-repair-forgets-revocation` starts its thief from an earlier copy](attempts/outside-cases-revoked.md) | AS STRICT. A laptop that had forgotten the ruling would not lock the copy, and would take its write |
+| The test of prepared searches in `crates/names/src/index.rs` adds 600 strangers in place of 200 | AS STRICT. It still has one case on each side of the threshold, which has moved, and its counts are exact |
+| The catalogue's test shelter saves its rows at each fold, and `Secrets` can look for a folder's key too | STRICTER |
+| Tests and helpers that follow new signatures | AS STRICT |
