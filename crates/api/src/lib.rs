@@ -1,9 +1,12 @@
 //! What clients ask of a device, and what it answers. The HTTP API, the command line, the pages and
 //! the lab all speak in these types.
 
+mod access;
 mod accounts;
 mod description;
 mod entries;
+mod feed;
+mod health;
 mod keys;
 mod lists;
 mod overview;
@@ -14,13 +17,16 @@ pub mod schema;
 mod status;
 mod time;
 
+pub use access::*;
 pub use accounts::*;
 pub use description::*;
 pub use entries::*;
+pub use feed::*;
 pub use floodline_record::{
     ALIAS, BadId, DeviceId, GUEST, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, RecordId, SHORT_OBJECT_CHARS, UpdateId,
     check_exact,
 };
+pub use health::*;
 pub use keys::*;
 pub use lists::*;
 pub use overview::*;

@@ -91,6 +91,9 @@ pub struct HubReport {
     pub silent: u32,
     /// The first few of those.
     pub silent_devices: Vec<SilentDevice>,
+    /// Null if the hub ran an earlier release.
+    #[serde(default)]
+    pub health: Option<crate::HubHealth>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -129,6 +132,9 @@ pub struct DistrictReport {
     pub passes_per_day: u32,
     pub camps_with_short_passes: u32,
     pub silent: u32,
+    /// The camps whose hubs have an alarm. Null if the publisher ran an earlier release.
+    #[serde(default)]
+    pub failing_camps: Option<u32>,
 }
 
 /// Gives a camp a position, or corrects it.

@@ -30,6 +30,7 @@ pub enum Reply {
     Status(Box<Status>),
     Overview(crate::Overview),
     Done,
+    Changes(crate::ChangedRecords),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

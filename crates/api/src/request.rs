@@ -59,6 +59,8 @@ pub enum Request {
     Overview,
     /// At a shelter: set a camp's position. Answered by `Done`.
     Locate(Locate),
+    /// At a shelter: a page of the feed of changes. Answered by `Changes`.
+    Changes(crate::Follow),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

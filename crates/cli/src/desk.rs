@@ -28,6 +28,9 @@ pub enum Command {
         subject: Subject,
         /// [default: standard output]
         file: Option<PathBuf>,
+        /// At a shelter: only the people whose entry_date is at least this, as in 2027-01-31T09:00:00Z
+        #[arg(long, value_name = "TIME")]
+        min_entry_date: Option<jiff::Timestamp>,
     },
     /// Let someone sign in at this device's desk, or set their password. It is asked for, or read from standard input
     Staff { name: String },
@@ -55,7 +58,7 @@ impl Command {
             Self::Import(import) => import.run(open()?, global.output()),
             Self::Unread => unread::list(open()?, global.output()),
             Self::Clear(clear) => clear.run(open()?, global.output()),
-            Self::Export { subject, file } => export(open()?, subject, file.as_deref()),
+            Self::Export { subject, file, min_entry_date } => export(open()?, subject, min_entry_date, file.as_deref()),
             Self::Staff { name } => {
                 let client = open()?.client;
                 let password = match io::stdin().is_terminal() {
@@ -85,9 +88,15 @@ pub fn bar(bar: ProgressBar, template: &str) -> ProgressBar {
 }
 
 /// An export that lacks something is written all the same, and is then reported as a failure.
-fn export(mut connection: Connection, subject: Subject, path: Option<&Path>) -> Result<()> {
+fn export(
+    mut connection: Connection,
+    subject: Subject,
+    since: Option<jiff::Timestamp>,
+    path: Option<&Path>,
+) -> Result<()> {
     let ticket = format!("?ticket={:x}", u128::from_le_bytes(floodline_node::random()));
-    let mut body = connection.client.download(&(subject.path() + &ticket))?;
+    let since = since.map(|since| format!("&min_entry_date={since}")).unwrap_or_default();
+    let mut body = connection.client.download(&(subject.path() + &ticket + &since))?;
     match path {
         Some(path) => save(body, path)?,
         None => {

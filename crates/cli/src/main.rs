@@ -20,9 +20,11 @@ mod serve;
 mod showing;
 mod status;
 mod stranded;
+mod tokens;
 mod unread;
 mod verify;
 mod volunteers;
+mod web;
 mod writing;
 
 use std::convert::Infallible;
@@ -125,6 +127,11 @@ enum Command {
     HeldBack(stranded::Stranded),
     /// Check every file in the data folder of a device that is not running
     Verify(verify::Verify),
+    /// Give another program a token that allows only what it needs, or take one back
+    #[command(subcommand)]
+    Token(tokens::Command),
+    /// Let relatives outside search by name on the web. It asks the shelter at --url, with a token of scope `search`
+    Web(web::Web),
     /// Print the API's OpenAPI description
     Openapi,
     /// Print completions for a shell
@@ -147,6 +154,8 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Stranded(writes) => writes.run(stranded::Whose::Own, &mut device()?, output),
         Command::HeldBack(writes) => writes.run(stranded::Whose::HeldBack, &mut device()?, output),
         Command::Verify(verify) => verify.run(&global.data(), output),
+        Command::Token(command) => command.run(global),
+        Command::Web(web) => web.run(global),
         Command::Openapi => output::print(&serde_json::to_string_pretty(&floodline_node::openapi())?),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -16,6 +16,7 @@ use self::mapping::failure_in;
 pub use self::mapping::{Call, decode};
 
 const MAX_REPLY_BYTES: u64 = 256 << 20;
+const MAX_IDLE: usize = 64;
 const RETRY_AFTER: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 
 #[derive(Debug, thiserror::Error)]
@@ -68,6 +69,8 @@ impl Client {
     /// `url` is as in `http://127.0.0.1:7350`.
     pub fn new(url: &str, token: &str) -> Self {
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+        // `floodline web` shares one client among its threads.
+        let config = config.max_idle_connections(MAX_IDLE).max_idle_connections_per_host(MAX_IDLE);
         let agent = config.timeout_global(Some(Duration::from_secs(60))).build().into();
         Self {
             agent,

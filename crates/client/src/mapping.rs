@@ -30,6 +30,7 @@ impl Call {
                 let after = list.after.map(|id| format!("&after={id}")).unwrap_or_default();
                 ("GET", format!("records?kind={kind}&limit={}{after}", list.limit), Vec::new())
             }
+            Request::Changes(follow) => ("POST", "changes".into(), json(follow)),
             Request::Links(entries) => ("POST", "links".into(), json(entries)),
             Request::Marks { known: None } => ("GET", "marks".into(), Vec::new()),
             Request::Marks { known: Some(known) } => ("GET", format!("marks?known={known}"), Vec::new()),
@@ -68,6 +69,7 @@ pub fn decode(request: &Request, body: &[u8]) -> Result<Response, ClientError> {
             Request::Read(_) | Request::Fetch(_) => Reply::Reading(from_slice(body)?),
             Request::Search(_) => Reply::Found(from_slice(body)?),
             Request::List(_) => Reply::Listing(from_slice(body)?),
+            Request::Changes(_) => Reply::Changes(from_slice(body)?),
             Request::Links(_) => Reply::Links(from_slice(body)?),
             Request::Marks { .. } => Reply::Marks(from_slice(body)?),
             Request::Overview => Reply::Overview(from_slice(body)?),

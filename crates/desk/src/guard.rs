@@ -8,6 +8,7 @@ use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use floodline_api::{SESSION_HEADER, Session};
+use floodline_node::Denied;
 
 use crate::problem::{Outcome, Problem};
 use crate::staff;
@@ -19,14 +20,14 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
                       form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
 
 impl Visit {
-    async fn identify(&mut self, method: &Method, headers: &HeaderMap) -> Outcome<()> {
-        let bearer = floodline_node::bearer_token(text(headers, header::AUTHORIZATION));
-        if bearer.is_some_and(|token| self.desk.handle.is_token(token)) {
+    async fn identify(&mut self, method: &Method, headers: &HeaderMap, by_token: Result<(), Denied>) -> Outcome<()> {
+        if floodline_node::bearer_token(text(headers, header::AUTHORIZATION)).is_some() {
+            by_token.map_err(|denied| match denied {
+                Denied::NoToken => Problem::new(StatusCode::UNAUTHORIZED, say!("problem.wrong_token")),
+                Denied::Needs(_) => Problem::new(StatusCode::FORBIDDEN, denied.to_string()),
+            })?;
             self.staff = Some(say!("staff.command_line"));
             return Ok(());
-        }
-        if bearer.is_some() {
-            return Err(Problem::new(StatusCode::UNAUTHORIZED, say!("problem.wrong_token")));
         }
         // Browsers name the origin of every POST, and no page can forge it. No GET changes anything.
         let origin = text(headers, header::ORIGIN).split_once("://").map(|origin| origin.1);
@@ -83,7 +84,8 @@ pub async fn admit(
     let known = sent.map(String::from).or_else(|| visit.cookie(&headers, SEEN)).map(Session);
     visit.device.session().clone_from(&known);
 
-    let mut response = match visit.identify(&method, &headers).await {
+    let by_token = visit.desk.handle.admit(&request);
+    let mut response = match visit.identify(&method, &headers, by_token).await {
         Ok(()) => {
             visit.device.author.clone_from(&visit.staff);
             request.extensions_mut().insert(visit.clone());
@@ -93,7 +95,9 @@ pub async fn admit(
         }
         Err(problem) => problem.into_response(),
     };
+    // A page for staff has more in its frame than a token's scope may allow.
     if let Some(problem) = response.extensions_mut().remove::<Problem>()
+        && by_token.is_err()
         && text(&headers, header::ACCEPT).contains("text/html")
     {
         response = visit.problem_page(problem).await;

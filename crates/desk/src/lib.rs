@@ -21,6 +21,7 @@ mod ids;
 mod imported;
 mod matching;
 mod news;
+mod outside;
 mod pages;
 mod people;
 mod photo;
@@ -54,6 +55,8 @@ pub use drives::{DriveReport, Drives};
 pub use entry::{check_in_note, settlement_notes};
 pub use exchange::{BadRow, Exported, Layout, Progress, UnclearCell};
 pub use host::Host;
+pub use outside::{PUBLIC_SEARCH, PublicAnswer, PublicQuery};
+pub use pages::outside::{AskTheShelter, WebSite};
 pub use presence::noted_statuses;
 pub use privacy::Caution;
 pub use seen::Seen;
@@ -70,5 +73,6 @@ pub fn router(handle: Handle, admission: Admission, host: Host) -> Router {
     desk.handle.spawn_vital(watches::stand(desk.device.clone(), desk.cards.clone()));
     desk.handle.spawn_vital(cases::collect(desk.device.clone(), desk.inbox.clone()));
     desk.handle.spawn_vital(desk.device.new_session().prepare_lists());
-    pages::routes().layer(from_fn_with_state(desk, guard::admit)).merge(pages::assets())
+    let from_outside = outside::routes(desk.device.clone());
+    pages::routes().layer(from_fn_with_state(desk, guard::admit)).merge(pages::assets()).merge(from_outside)
 }

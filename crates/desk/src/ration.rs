@@ -12,14 +12,18 @@ use crate::problem::{Outcome, Problem};
 /// So many tries a minute for each address.
 pub struct Ration {
     allowed: u32,
+    max_addresses: usize,
     spent: Mutex<(Instant, BTreeMap<IpAddr, u32>)>,
 }
 
 impl Ration {
-    const MAX_ADDRESSES: usize = 4096;
-
     pub fn per_minute(allowed: u32) -> Self {
-        Self { allowed, spent: Mutex::new((Instant::now(), BTreeMap::new())) }
+        Self { allowed, max_addresses: 4096, spent: Mutex::new((Instant::now(), BTreeMap::new())) }
+    }
+
+    /// For a network that is larger than a camp's.
+    pub fn for_up_to(self, max_addresses: usize) -> Self {
+        Self { max_addresses, ..self }
     }
 
     pub fn take(&self, address: IpAddr) -> Outcome<()> {
@@ -28,7 +32,7 @@ impl Ration {
             *spent = (Instant::now(), BTreeMap::new());
         }
         // Beyond the limit, new addresses share one ration, so that inventing addresses cannot lock the desk's own out.
-        let has_own = address.is_loopback() || spent.1.len() < Self::MAX_ADDRESSES || spent.1.contains_key(&address);
+        let has_own = address.is_loopback() || spent.1.len() < self.max_addresses || spent.1.contains_key(&address);
         let address = if has_own { address } else { Ipv4Addr::UNSPECIFIED.into() };
         if spent.1.get(&address) >= Some(&self.allowed) {
             return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, say!("problem.too_many")));

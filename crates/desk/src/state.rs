@@ -44,6 +44,7 @@ pub(crate) struct Desk {
     pub hashing: staff::Hashing,
     pub import: exchange::LatestImport,
     pub exports: Arc<exchange::Exports>,
+    pub entry_dates: exchange::EntryDates,
     pub plans: Plans,
     pub tally: tally::Tally,
 }
@@ -56,6 +57,7 @@ impl Desk {
             admission,
             releases: releases::Releases::in_folder(host.config.releases.clone()),
             transfer: Default::default(),
+            entry_dates: exchange::EntryDates::in_folder(host.folder.path()),
             host,
             cards: Default::default(),
             inbox: Default::default(),

@@ -80,7 +80,7 @@ fn only_reads(request: &Request) -> bool {
         Read(_) | Fetch(_) | Search(_) | List(_) | Links(_) | Marks { .. } => true,
         Stage(_) | Stranded { .. } | HeldBack { .. } | Status => true,
         Create(_) | Edit(..) | AcceptMarks | Release(_) | CarryOn | DeclareLost(_) | Revoke(_) | Locate(_) => false,
-        Overview => true,
+        Overview | Changes(_) => true,
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodline_api::{Reply, Request, Response, Session, Stage, TimeEstimate, UpdateId};
+use floodline_api::{AccessScope, Reply, Request, Response, Session, Stage, TimeEstimate, UpdateId};
 use floodline_disk::DiskError;
 use floodline_fleet::{Claims, Enrolment, Fleet};
 use floodline_replica::{Replica, SearchAhead};
@@ -57,6 +57,7 @@ pub struct Handle {
     pub(crate) time: SharedTime,
     pub(crate) enrolment: Arc<Enrolment>,
     pub(crate) token: Arc<str>,
+    pub(crate) tokens: crate::Tokens,
     pub(crate) reception: Arc<Reception>,
     pub(crate) last_heard: LastHeard,
     pub(crate) reachability: Reachability,
@@ -169,6 +170,11 @@ impl Handle {
     /// Whether this is the token in the data folder. The time taken says nothing of how near it was.
     pub fn is_token(&self, candidate: &str) -> bool {
         blake3::hash(candidate.as_bytes()) == blake3::hash(self.token.as_bytes())
+    }
+
+    /// What a token is for, if it is one of this device's.
+    pub fn scope_of(&self, token: &str) -> Option<AccessScope> {
+        if self.is_token(token) { Some(AccessScope::Admin) } else { self.tokens.check(token) }
     }
 
     /// Completes when the device has stopped, whether it was asked to or not.

@@ -27,6 +27,7 @@ mod recovery;
 pub mod stamped;
 mod surroundings;
 mod time;
+mod tokens;
 mod unsaved;
 
 pub use changes::{Change, Changes};
@@ -40,12 +41,13 @@ pub use floodline_replica::{
 pub use floodline_store::Syncing;
 pub use folder::{Addresses, Folder, FolderError, store_key};
 pub use handle::{Event, Handle, Unavailable};
-pub use http::{bearer_token, openapi};
+pub use http::{Denied, bearer_token, openapi, require_token, serve_connections};
 pub use joining::{Code, Invitation, InviteError, JoinError, OpenInvitation, join, rejoin};
 pub use key_files::{read_fleet, write_fleet};
 pub use known_devices::{DeviceFilter, KnownDevice};
 pub use node::{Node, Setup, StartError};
 pub use surroundings::{Bell, Surroundings};
+pub use tokens::{TokenError, Tokens};
 
 /// Fresh randomness from the operating system.
 pub fn random<const N: usize>() -> [u8; N] {

@@ -140,6 +140,7 @@ impl Setup {
             bell: bell.clone(),
             enrolment: Arc::new(enrolment.clone()),
             token,
+            tokens: crate::Tokens::of(folder),
             time: Default::default(),
             last_heard: LastHeard::new(&enrolment.certificate.claims),
             reachability: Default::default(),

@@ -808,12 +808,7 @@ impl Replica {
         );
         self.cx.timers.set(Timer::ReviewForks, self.cx.now);
         self.waiting.note_time(&mut self.cx);
-        let around = encounters::Surroundings {
-            membership: &self.membership,
-            districts: &self.districts,
-            secret: &self.enrolment.secret,
-            traffic: &self.tally.contact,
-        };
+        let around = encounters::surroundings!(self);
         self.encounters.review(&mut self.cx, &mut self.links, around);
         self.exchanges.offer_afresh();
         self.make_room();

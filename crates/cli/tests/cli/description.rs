@@ -95,6 +95,7 @@ fn real_replies_have_exactly_the_described_form() {
     }
     api.send("GET", "/v1/records", "?kind=person&limit=1", None);
     api.send("POST", "/v1/search", "", Some(&json!({"name": "Ana Ruiz", "limit": 9})));
+    api.send("POST", "/v1/changes", "", Some(&json!({})));
     api.send("POST", "/v1/links", "", Some(&json!([ana, format!("{hall}.1")])));
     api.send("POST", "/v1/invitations", "", Some(&json!({"seconds": 60})));
     until("it is custodied", || api.send("GET", "/v1/updates/{id}/stage", &ana, None)["stage"] != "saved");

@@ -1,5 +1,6 @@
 //! The `floodline` program, run as a person would run it.
 
+mod alarms;
 mod backups;
 mod bad_input;
 mod description;
@@ -7,6 +8,7 @@ mod districts;
 mod drives;
 mod edits;
 mod enrolment;
+mod following;
 mod full_drives;
 mod keys;
 mod links;
@@ -18,6 +20,7 @@ mod roll_out;
 mod rulings;
 mod running;
 mod same_answers;
+mod scopes;
 mod searching;
 mod secrets;
 mod site;
@@ -26,3 +29,4 @@ mod stranded;
 mod strangers;
 mod thin_links;
 mod upgrades;
+mod web;

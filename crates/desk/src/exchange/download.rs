@@ -10,6 +10,7 @@ use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
+use super::entry_dates::Run;
 use super::{ROWS_AHEAD, Subject, pfif_out, sheets};
 use crate::device::{Device, Gaps};
 use crate::problem::{Outcome, Problem};
@@ -112,13 +113,19 @@ impl Download {
     }
 }
 
-/// A failure breaks the download off, so that half a file is not taken for a whole one.
-pub(crate) async fn export(exports: Arc<Exports>, device: Device, subject: Subject, ticket: String) -> Outcome<Body> {
+/// A failure breaks the download off, so that half a file is not taken for a whole one. Only people have a `feed`.
+pub(crate) async fn export(
+    exports: Arc<Exports>,
+    device: Device,
+    subject: Subject,
+    feed: Option<Run>,
+    ticket: String,
+) -> Outcome<Body> {
     let (sender, mut pieces) = mpsc::channel(ROWS_AHEAD);
     tokio::spawn(async move {
         let mut download = Download::new(sender);
         let outcome = match subject {
-            Subject::People => pfif_out::export(&device, &mut download).await,
+            Subject::People => pfif_out::export(&device, &mut download, feed).await,
             Subject::Rosters => sheets::export::rosters(&device, &mut download).await,
             Subject::Supplies => sheets::export::supplies(&device, &mut download).await,
         };

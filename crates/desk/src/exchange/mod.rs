@@ -5,6 +5,7 @@
 
 mod digests;
 mod download;
+mod entry_dates;
 mod pfif;
 mod pfif_in;
 mod pfif_out;
@@ -27,6 +28,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 
 pub use self::download::Exported;
 pub(crate) use self::download::{Exports, export};
+pub(crate) use self::entry_dates::EntryDates;
 pub(crate) use self::sheets::date_of_row;
 pub(crate) use self::sheets::{IMPORTED, Keyless, Options, Twins};
 pub use self::sheets::{Layout, UnclearCell, status_called};

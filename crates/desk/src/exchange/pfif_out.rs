@@ -12,6 +12,7 @@ use floodline_api::{ALIAS, IMPORT_KEY, Kind, RecordId, RecordView, ValueView};
 use floodline_fleet::Role;
 
 use super::download::{Download, Lack};
+use super::entry_dates::Run;
 use super::pfif::{
     Element, FOOT, FOREIGN_ID, HEAD, MAY_HAVE_LEFT, ON, OUR_DOMAIN, SEXES, fleet_mark, our_status, their_status,
 };
@@ -30,8 +31,11 @@ use crate::words::term;
 
 /// A placeholder's expiry, which is in the past by any clock. The second before it is for those who have been merged.
 const LONG_AGO: i64 = 1;
+/// A follower that stops reading for this long is cut off, since the others wait for their turn.
+const FOLLOWERS_PATIENCE: std::time::Duration = std::time::Duration::from_secs(60);
 
-pub async fn export(device: &Device, download: &mut Download) -> Outcome<()> {
+/// With a `feed`, it gives only the people who have changed since the follower's date.
+pub async fn export(device: &Device, download: &mut Download, mut feed: Option<Run>) -> Outcome<()> {
     let (now, mut screen, mut gaps) = (device.now(), Screen::open(device).await?.passing_on(Wait::Prose), Vec::new());
     // Links can change while this runs, so it keeps track of what it has written, and of whom it has counted.
     let (mut written, mut withheld, mut withdrawn) = (BTreeSet::<RecordId>::new(), BTreeSet::new(), BTreeSet::new());
@@ -68,12 +72,24 @@ pub async fn export(device: &Device, download: &mut Download) -> Outcome<()> {
                         elements.extend(dossier.placeholder(download).filter(is_new));
                     }
                 }
+                if let Some(feed) = feed.as_mut().filter(|_| !elements.is_empty()) {
+                    elements = feed.date(elements);
+                }
                 if !elements.is_empty() {
-                    download.write(elements.into_iter().map(Element::into_xml).collect()).await?;
+                    let sent = download.write(elements.into_iter().map(Element::into_xml).collect());
+                    match feed {
+                        Some(_) => {
+                            tokio::time::timeout(FOLLOWERS_PATIENCE, sent).await.map_err(|_| Problem::no_answer())??
+                        }
+                        None => sent.await?,
+                    }
                 }
             }
         }
         gaps.push(records.gaps);
+    }
+    if let Some(feed) = feed {
+        feed.finish().await?;
     }
     download.end(&gaps, |lack| format!("  <!-- {} -->\n", lack.replace("--", "- -")), FOOT).await
 }

@@ -277,7 +277,18 @@ pub async fn export(Extension(visit): Visitor, Path(subject): Path<Subject>) -> 
         Subject::Rosters => ("text/csv; charset=utf-8", "attachment; filename=rosters.csv"),
         Subject::Supplies => ("text/csv; charset=utf-8", "attachment; filename=supplies.csv"),
     };
-    let body = exchange::export(visit.desk.exports.clone(), visit.device.clone(), subject, ticket(&visit)).await?;
+    let feed = match visit.query().0.get("min_entry_date") {
+        None => None,
+        Some(_) if subject != Subject::People || !visit.is_at_a_shelter() => {
+            return Err(Problem::invalid(say!("exchange.no_feed")));
+        }
+        Some(date) => {
+            let date = crate::entry::instant(date).ok_or_else(|| Problem::invalid(say!("exchange.bad_entry_date")))?;
+            Some(visit.desk.entry_dates.begin(date, || visit.device.now()).await?)
+        }
+    };
+    let body =
+        exchange::export(visit.desk.exports.clone(), visit.device.clone(), subject, feed, ticket(&visit)).await?;
     Ok(([(header::CONTENT_TYPE, kind), (header::CONTENT_DISPOSITION, file)], body))
 }
 

@@ -19,6 +19,7 @@ mod list;
 mod marks;
 mod missing;
 mod others;
+pub mod outside;
 pub mod overview;
 mod parts;
 mod person;

@@ -13,13 +13,12 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 
-/// The most connections from this computer, and from all others together.
+/// The most connections from this computer.
 const MAX_LOCAL: usize = 1024;
-const MAX_REMOTE: usize = 256;
 /// The most that a connection buffers, which is also the most that a request's headers may take.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// Another computer must send each request's headers within this time. This also ends its idle connections.
@@ -54,7 +53,16 @@ impl Drop for Busy {
     }
 }
 
-pub async fn accept(listener: TcpListener, router: Router) {
+/// Serves for ever, on up to `most_remote` connections from other computers. `open` is for a handshake of TLS.
+pub async fn serve_connections<S, F>(
+    listener: TcpListener,
+    router: Router,
+    most_remote: usize,
+    open: impl Fn(TcpStream) -> F,
+) where
+    S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    F: Future<Output = std::io::Result<S>> + Send + 'static,
+{
     let (mut local, mut remote) = (VecDeque::new(), VecDeque::new());
     loop {
         let Ok((stream, peer)) = listener.accept().await else {
@@ -62,10 +70,17 @@ pub async fn accept(listener: TcpListener, router: Router) {
             continue;
         };
         let address = peer.ip().to_canonical();
-        let (open, most) = if address.is_loopback() { (&mut local, MAX_LOCAL) } else { (&mut remote, MAX_REMOTE) };
+        let _ = stream.set_nodelay(true);
+        let opening = tokio::time::timeout(HEADERS_WITHIN, open(stream));
+        let (open, most) = if address.is_loopback() { (&mut local, MAX_LOCAL) } else { (&mut remote, most_remote) };
         make_room(open, most).await;
         let is_busy = Arc::default();
-        let task = tokio::spawn(serve(stream, peer, router.clone(), Arc::clone(&is_busy)));
+        let (router, flag) = (router.clone(), Arc::clone(&is_busy));
+        let task = tokio::spawn(async move {
+            if let Ok(Ok(stream)) = opening.await {
+                serve(stream, peer, router, flag).await;
+            }
+        });
         open.push_back(Connection { peer: address, is_busy, task });
     }
 }
@@ -87,8 +102,12 @@ async fn make_room(open: &mut VecDeque<Connection>, most: usize) {
     }
 }
 
-async fn serve(mut stream: TcpStream, peer: SocketAddr, router: Router, is_busy: Arc<AtomicBool>) {
-    let _ = stream.set_nodelay(true);
+async fn serve(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    peer: SocketAddr,
+    router: Router,
+    is_busy: Arc<AtomicBool>,
+) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request| {
         request.extensions_mut().insert(ConnectInfo(peer));

@@ -5,6 +5,7 @@ use floodline_record::{MAX_AMOUNT, MAX_FIELD_NAME_BYTES, MAX_FIELDS};
 use serde_json::{Map, Value, json};
 use utoipa::OpenApi;
 
+use super::access::permission_for;
 use super::routes::Description;
 
 const SCHEMAS: &str = "#/components/schemas/";
@@ -12,8 +13,11 @@ const SCHEMAS: &str = "#/components/schemas/";
 pub fn openapi() -> Value {
     let mut description = serde_json::to_value(Description::openapi()).expect("a description is JSON");
     description["components"]["securitySchemes"] = json!({"token": {"type": "http", "scheme": "bearer"}});
-    for path in description["paths"].as_object_mut().into_iter().flat_map(Map::values_mut) {
-        path.as_object_mut().into_iter().flat_map(Map::values_mut).for_each(add_shared_parts);
+    for (route, path) in description["paths"].as_object_mut().into_iter().flatten() {
+        for (method, operation) in path.as_object_mut().into_iter().flatten() {
+            add_shared_parts(operation);
+            operation["x-token-scopes"] = json!(Vec::from_iter(permission_for(&method.to_uppercase(), route).scopes()));
+        }
     }
     state_limits_of_writes(&mut description);
     widen_unsigned_integers(&mut description);

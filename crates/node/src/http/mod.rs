@@ -1,5 +1,6 @@
 //! The HTTP/JSON API.
 
+mod access;
 mod connections;
 mod description;
 mod freight;
@@ -13,7 +14,7 @@ mod routes;
 
 use std::net::{IpAddr, SocketAddr};
 
-use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::extract::{DefaultBodyLimit, Request};
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
@@ -22,12 +23,16 @@ use axum::routing::get;
 use axum::{Json, Router};
 use tokio::net::TcpListener;
 
+pub use self::access::{Denied, bearer_token, require_token};
+pub use self::connections::serve_connections;
 pub use self::description::openapi;
 use self::reply::Problem;
 use crate::{Config, Handle, StartError};
 
 /// Room for the largest write even if every character of it is escaped.
 const MAX_BODY_BYTES: usize = 8 * floodline_record::MAX_WRITE_BYTES;
+/// The most connections from all other computers together.
+const MAX_REMOTE: usize = 256;
 
 pub fn serve(config: &Config, handle: Handle, pages: Router) -> Result<SocketAddr, StartError> {
     let bind = || {
@@ -43,29 +48,9 @@ pub fn serve(config: &Config, handle: Handle, pages: Router) -> Result<SocketAdd
         false => api.route_layer(axum::middleware::from_fn(refuse_browsers)),
     };
     let api = api.route("/openapi.json", get(async || Json(openapi()))).layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
-    handle.spawn_vital(connections::accept(listener, api.with_state(handle.clone()).merge(pages)));
+    let router = api.with_state(handle.clone()).merge(pages);
+    handle.spawn_vital(serve_connections(listener, router, MAX_REMOTE, |stream| async { Ok(stream) }));
     Ok(address)
-}
-
-/// The token in the value of an `Authorization` header.
-///
-/// ```
-/// assert_eq!(floodline_node::bearer_token("bearer  abc"), Some("abc"));
-/// assert_eq!(floodline_node::bearer_token("Basic abc"), None);
-/// ```
-pub fn bearer_token(authorization: &str) -> Option<&str> {
-    let (scheme, token) = authorization.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim_start())
-}
-
-async fn require_token(State(handle): State<Handle>, request: Request, next: Next) -> Response {
-    let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    if header.and_then(bearer_token).is_some_and(|token| handle.is_token(token)) {
-        return next.run(request).await;
-    }
-    let advice = "send `Authorization: Bearer TOKEN`, with the token in the file `token` in the device's data folder";
-    let problem = Problem::new(StatusCode::UNAUTHORIZED, "unauthorized", advice);
-    ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response()
 }
 
 /// With no token to stop it, any web page that is open on this computer could call the API.

@@ -34,8 +34,8 @@ pub struct Problem {
     #[serde(skip)]
     status: StatusCode,
     /// For programs: `invalid`, `too_large`, `full`, `catching_up`, `not_written_here`, `not_custodied`,
-    /// `not_a_shelter`, `not_delegated`, `busy`, `key_reused`, `key_expired`, `unauthorized`, `no_such_route`,
-    /// `disk_full` or `unavailable`. After the last two a write may or may not have been made, and should be sent again
+    /// `not_a_shelter`, `not_delegated`, `busy`, `key_reused`, `key_expired`, `unauthorized`, `forbidden`,
+    /// `no_such_route`, `disk_full` or `unavailable`. After the last two a write may or may not have been made, and should be sent again
     /// with the same key.
     error: &'static str,
     /// For people: what went wrong, and what to do.

@@ -100,6 +100,7 @@ impl Client {
             Reply::Stranded(stranded) => answer(stranded, session),
             Reply::Status(status) => answer(status, session),
             Reply::Overview(overview) => answer(overview, session),
+            Reply::Changes(changes) => answer(changes, session),
             Reply::Done => answer(Done {}, session),
         })
     }

@@ -8,8 +8,8 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use floodline_api::schema::{Entries, Entry, Id, KindName};
 use floodline_api::{
-    Create, DeviceId, Edit, EntryId, Found, Kind, Links, List, Listing, Locate, Marks, Overview, Reading, RecordId,
-    Request, Search, Status, Stranded, UpdateId, Written,
+    ChangedRecords, Create, DeviceId, Edit, EntryId, Follow, Found, Kind, Links, List, Listing, Locate, Marks,
+    Overview, Reading, RecordId, Request, Search, Status, Stranded, UpdateId, Written,
 };
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi, ToSchema};
@@ -25,6 +25,7 @@ pub fn v1() -> Router<Handle> {
         .route("/records/{id}", get(read).patch(edit))
         .route("/records/{id}/fetch", post(fetch))
         .route("/records/{id}/release", post(release))
+        .route("/changes", post(changes))
         .route("/key", get(super::keys::key))
         .route("/search", post(search))
         .route("/links", post(links))
@@ -49,7 +50,7 @@ pub fn v1() -> Router<Handle> {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Floodline", description = "One device's view of the valley's records."),
-    paths(create, list, read, edit, fetch, release, super::keys::key, search, links, marks, accept_marks, stage, stranded, held_back, carry_on, lost, revoke, invite, status, overview, locate),
+    paths(create, list, changes, read, edit, fetch, release, super::keys::key, search, links, marks, accept_marks, stage, stranded, held_back, carry_on, lost, revoke, invite, status, overview, locate),
     components(schemas(Problem, Id, Entry, KindName)),
     security(("token" = []))
 )]
@@ -80,6 +81,14 @@ struct Page {
 #[utoipa::path(get, path = "/v1/records", params(Page), responses((status = OK, body = Answer<Listing>)))]
 async fn list(client: Client, Query(Page { kind, after, limit }): Query<Page>) -> Outcome {
     client.ask(Request::List(List { kind, after, limit: limit.unwrap_or(100), window: None, camp: None })).await
+}
+
+/// At a shelter: follow the changes to its records
+///
+/// A POST, because a cursor grows with the fleet, and may not fit in a URL. It changes nothing.
+#[utoipa::path(post, path = "/v1/changes", request_body = Follow, responses((status = OK, body = Answer<ChangedRecords>)))]
+async fn changes(client: Client, Body(follow): Body<Follow>) -> Outcome {
+    client.ask(Request::Changes(follow)).await
 }
 
 /// Read a record

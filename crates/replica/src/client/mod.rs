@@ -4,6 +4,7 @@ pub(crate) mod authority;
 mod carrying_on;
 mod counts;
 pub(crate) mod device_notes;
+mod feed;
 mod forgotten;
 mod gathered;
 mod history;
@@ -365,6 +366,7 @@ impl Replica {
                 let found = self.search(&search, answer);
                 self.withholding().without_older_hits(found).map(Reply::Found)
             }
+            Request::Changes(follow) => self.changes(&follow).map(Reply::Changes),
             Request::List(list) => self.list(&list, answer).map(Reply::Listing),
             Request::Links(entries) => {
                 if let Answer::Links(_, sources) = &answer {

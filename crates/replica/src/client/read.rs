@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{
-    Age, Coverage, Edit, Found, Hit, List, Listing, MAX_RESULTS, OWN_STEP, OwnWrite, Reading, RecordView, Refusal,
-    Scope, Search,
+    Age, ChangedRecords, Coverage, Edit, Follow, Found, Hit, List, Listing, MAX_RESULTS, OWN_STEP, OwnWrite, Reading,
+    RecordView, Refusal, Scope, Search,
 };
 use floodline_disk::Disk;
 use floodline_names::{Likeness, Mention, NameList};
 use floodline_record::{Action, Body, Change, DeviceId, Digest, Record, RecordId, Update, UpdateId, is_note};
 
+use super::feed::Cursor;
 use super::news::Latest;
 use super::{pending, values, view};
 use crate::Replica;
@@ -20,6 +21,9 @@ use crate::link::LOCAL;
 use crate::link::message::Answer;
 use crate::member::{Cache, Outbox, Pinning, blind_edits, list, replaced_bodies};
 use crate::storage::rows::fingerprint;
+
+/// How many updates a page of the feed covers, unless its follower says.
+const USUAL_CHANGES: u32 = 500;
 
 pub(super) fn for_the_hub(search: &Search) -> Search {
     Search { skip: search.skip % OWN_STEP, ..search.clone() }
@@ -354,6 +358,28 @@ impl Replica {
         let records =
             listed.into_iter().map(|(id, record, of)| self.view(&latest, id, &record, &BTreeMap::new(), of)).collect();
         Ok(Listing { records, next, coverage: self.coverage(scope, self.source()) })
+    }
+
+    pub(super) fn changes(&mut self, follow: &Follow) -> Result<ChangedRecords, Refusal> {
+        if self.has_cache() {
+            return Err(Refusal::NotAShelter);
+        }
+        let fleet = self.enrolment.fleet.root;
+        let mut cursor = follow.cursor.as_deref().map_or(Ok(Cursor::default()), |it| Cursor::parse(it, &fleet))?;
+        if self.withholding().is_rolled_back() {
+            return Err(Refusal::CatchingUp);
+        }
+        let (rewound, limit) = (cursor.rewind_to(&self.log), follow.limit.unwrap_or(USUAL_CHANGES));
+        let (mut ids, mut listed) =
+            (cursor.advance(&*self.cx.disk, &self.log, limit.clamp(1, MAX_RESULTS))?, BTreeSet::new());
+        ids.retain(|&id| listed.insert(id));
+        // The cursor must not pass a record that cannot be shown yet.
+        let copies = ids.into_iter().map(|id| Some((id, self.choose(id, None)?.0)));
+        let copies = Option::<Vec<_>>::from_iter(copies).ok_or(Refusal::CatchingUp)?;
+        self.recorder().note_versions(copies.iter().map(|(id, record)| (*id, record)));
+        let latest = self.presenter().news().latest(self.districts.own());
+        let records = copies.iter().map(|(id, copy)| self.view(&latest, *id, copy, &BTreeMap::new(), None)).collect();
+        Ok(ChangedRecords { records, cursor: cursor.text(&fleet), more: !cursor.is_at_end_of(&self.log), rewound })
     }
 
     fn coverage(&self, scope: Scope, source: Option<String>) -> Coverage {

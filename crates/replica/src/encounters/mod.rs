@@ -7,6 +7,7 @@
 //! the strength of their link, and any other only with its author's signature. See journal/ferry-planning.md.
 
 mod allowance;
+pub(crate) mod health;
 pub(crate) mod overview;
 mod reports;
 mod signed;
@@ -16,7 +17,6 @@ mod watch;
 
 use std::collections::BTreeSet;
 
-use floodline_api::Traffic;
 pub(crate) use floodline_custody::notices::positions;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{CampId, Claims, DistrictId, Role, SecretKey};
@@ -24,8 +24,9 @@ use floodline_record::{DeviceId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowance;
+use self::health::{Checkup, Vitals};
 use self::reports::{
-    CampState, Content, DAY, DistrictState, MAX_NAMED, Minutes, Pass, Report, Reports, Versions, is_recent,
+    CampState, Content, DAY, DistrictState, Extras, MAX_NAMED, Minutes, Pass, Report, Reports, Versions, is_recent,
 };
 use self::signed::{Signed, SignedReports};
 use self::watch::Watch;
@@ -68,9 +69,26 @@ pub(crate) struct Surroundings<'a> {
     pub membership: &'a Membership,
     pub districts: &'a Districts,
     pub secret: &'a SecretKey,
-    /// What has come over contacts since this start.
-    pub traffic: &'a Traffic,
+    pub vitals: Vitals<'a>,
 }
+
+/// Borrows only those parts, so that the caller can change others.
+macro_rules! surroundings {
+    ($replica:expr) => {
+        $crate::encounters::Surroundings {
+            membership: &$replica.membership,
+            districts: &$replica.districts,
+            secret: &$replica.enrolment.secret,
+            vitals: $crate::encounters::health::Vitals {
+                tally: &$replica.tally,
+                outbox: &$replica.outbox,
+                time: $replica.time.estimate(),
+                is_read_only: $replica.is_read_only,
+            },
+        }
+    };
+}
+pub(crate) use surroundings;
 
 #[derive(Default, Serialize, Deserialize)]
 struct State {
@@ -87,6 +105,7 @@ pub(crate) struct Encounters {
     /// The running time at this start, and what the clock for reports read then.
     started: (Millis, Minutes),
     allowance: Allowance,
+    checkup: Checkup,
     has_changed: bool,
 }
 
@@ -103,6 +122,7 @@ impl Encounters {
             signed: signed.unwrap_or_default(),
             started,
             allowance: Allowance::default(),
+            checkup: Checkup::default(),
             has_changed: false,
         }
     }
@@ -131,7 +151,7 @@ impl Encounters {
         }
         self.prepare_for_contact(around);
         if !self.me.role.is_vehicle() {
-            self.report_on_camp(cx.now, links, around);
+            self.report_on_camp(cx, links, around);
         } else if let Some(camp) = camp_of_hub(peer, around.membership) {
             self.note_pass(around.secret, camp, now);
         }
@@ -234,8 +254,9 @@ impl Encounters {
     }
 
     fn prepare_for_contact(&mut self, around: Surroundings) {
-        self.allowance.top_up(around.traffic.by_purpose().iter().map(|(_, bytes)| bytes).sum());
-        self.allowance.top_up_signatures(around.traffic.summaries + around.traffic.bodies + around.traffic.receipts);
+        let traffic = &around.vitals.tally.contact;
+        self.allowance.top_up(traffic.by_purpose().iter().map(|(_, bytes)| bytes).sum());
+        self.allowance.top_up_signatures(traffic.summaries + traffic.bodies + traffic.receipts);
         // A vehicle that has moved to another district must not spread the old one's reports there.
         if std::mem::replace(&mut self.state.district, around.districts.own()) != around.districts.own() {
             let stays = |author, it: &Content| author == self.me.device || is_for_all(it, around.districts);
@@ -262,12 +283,22 @@ impl Encounters {
         }
     }
 
-    fn report_on_camp(&mut self, running: Millis, links: &Links, around: Surroundings) {
-        let (now, Surroundings { membership, districts, .. }) = (self.clock(running), around);
+    /// A report is made when one is due, and sooner if the hub's own alarms have changed.
+    fn report_on_camp(&mut self, cx: &Context, links: &Links, around: Surroundings) {
+        let (running, now, Surroundings { membership, districts, .. }) = (cx.now, self.clock(cx.now), around);
         let is_due =
             self.state.reports.get(self.me.device).is_none_or(|own| now.saturating_sub(own.at()) >= REPORT_EVERY);
+        let may_be_due = is_due || self.checkup.is_due(now);
         let is_hub = || links.values().any(|link| link.is_far());
-        let Some(camp) = membership.camp_served_by(self.me.device).filter(|_| is_due && is_hub()) else { return };
+        let Some(camp) = membership.camp_served_by(self.me.device).filter(|_| may_be_due && is_hub()) else { return };
+        let (role, health) = (self.me.role, self.checkup.take(cx, self.me.role, around.vitals, now));
+        let reported = match self.state.reports.get(self.me.device) {
+            Some(Content::Camp(_, state)) => state.extras.health,
+            _ => None,
+        };
+        if !is_due && reported.map(|it| it.alarms(role)) == Some(health.alarms(role)) {
+            return;
+        }
         let mut uplinks = BTreeSet::new();
         for (link, peer) in links.values().filter_map(|link| Some((link, link.peer.as_ref()?))) {
             self.note_seen(peer, membership, now);
@@ -275,9 +306,12 @@ impl Encounters {
                 camp_of_hub(peer, membership).filter(|&it| it != camp && running - link.opened >= STANDING_AFTER),
             );
         }
+        let district = districts.own_rank().map(|_| self.sum_up_district(districts, now));
+        let others = district.map(|_| self.count_failing_camps(around, camp, now));
+        let failing_camps = others.map(|others| others + u32::from(!health.alarms(role).is_empty()));
         let state = CampState {
             uplinks: uplinks.into_iter().take(MAX_NAMED).collect(),
-            district: districts.own_rank().map(|_| self.sum_up_district(districts, now)),
+            extras: Extras { district, health: Some(health), failing_camps },
             ..self.state.watch.state(camp, now, |device| membership.is_lost(device))
         };
         self.record(around.secret, Content::Camp(now, state));
@@ -302,6 +336,24 @@ impl Encounters {
             }
         }
         DistrictState { passes_per_day: passes_per_day.round() as u32, ..sum }
+    }
+
+    /// Among the other camps of this district.
+    fn count_failing_camps(
+        &self,
+        Surroundings { membership, districts, .. }: Surroundings,
+        own: CampId,
+        now: Minutes,
+    ) -> u32 {
+        let mut reports = self.state.reports.by_camp();
+        reports.retain(|&camp, &mut (hub, at, state)| {
+            let is_failing = || Some(!state.extras.health?.alarms(membership.get(hub)?.role).is_empty());
+            camp != own
+                && is_recent(at, now)
+                && districts.of_camp(camp) == districts.own()
+                && is_failing() == Some(true)
+        });
+        reports.len() as u32
     }
 
     fn record(&mut self, secret: &SecretKey, content: Content) {
@@ -330,7 +382,7 @@ fn camp_of_hub(peer: &Peer, membership: &Membership) -> Option<CampId> {
 /// Whether a report goes to every district.
 fn is_for_all(content: &Content, districts: &Districts) -> bool {
     match content {
-        Content::Camp(_, state) => state.district.is_some(),
+        Content::Camp(_, state) => state.extras.district.is_some(),
         Content::Trail(passes) => {
             let mut visited = passes.iter().filter_map(|pass| districts.of_camp(pass.camp));
             visited.next().is_some_and(|first| visited.any(|other| other != first))

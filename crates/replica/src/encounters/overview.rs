@@ -109,13 +109,20 @@ impl Encounters {
 
     fn district_report(&self, district: DistrictId, districts: &Districts, now: Minutes) -> Option<DistrictReport> {
         let reported = |&publisher| match self.state.reports.get(publisher)? {
-            Content::Camp(at, state) => Some((*at, state.district?)),
+            Content::Camp(at, state) => Some((*at, state.extras.district?, state.extras.failing_camps)),
             Content::Trail(_) => None,
         };
         let publishers = &districts.map()?.district(district)?.publishers;
-        let (at, state) = publishers.iter().filter_map(reported).max_by_key(|&(at, _)| at)?;
+        let (at, state, failing_camps) = publishers.iter().filter_map(reported).max_by_key(|&(at, ..)| at)?;
         let DistrictState { vehicles, passes_per_day, camps_with_short_passes, silent } = state;
-        Some(DistrictReport { age_s: age_s(at, now), vehicles, passes_per_day, camps_with_short_passes, silent })
+        Some(DistrictReport {
+            age_s: age_s(at, now),
+            vehicles,
+            passes_per_day,
+            camps_with_short_passes,
+            silent,
+            failing_camps,
+        })
     }
 }
 
@@ -136,6 +143,7 @@ fn hub_report(hub: DeviceId, age_s: u64, state: &CampState, membership: &Members
         uplinks: state.uplinks.iter().map(|&camp| membership.camp_name(camp)).collect(),
         silent: state.silent.into(),
         silent_devices: state.silent_devices.iter().map(silent).collect(),
+        health: state.extras.health.zip(membership.get(hub)).map(|(health, hub)| health.describe(hub.role)),
     }
 }
 

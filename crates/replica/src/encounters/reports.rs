@@ -8,6 +8,7 @@ use floodline_fleet::CampId;
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
+use super::health::Health;
 use crate::storage::rows::encode;
 
 /// A time on this device's clock, or in a message, an age.
@@ -54,8 +55,49 @@ pub(crate) struct CampState {
     pub silent: u16,
     /// Some of those, each with the hours since it was last in range.
     pub silent_devices: Vec<(DeviceId, u16)>,
-    /// Only a district's publishers give this.
+    pub extras: Extras,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "PackedExtras", into = "PackedExtras")]
+pub(crate) struct Extras {
+    /// A report that an earlier release stored has none.
+    pub health: Option<Health>,
+    /// Only a district's publishers give these two.
     pub district: Option<DistrictState>,
+    pub failing_camps: Option<u32>,
+}
+
+/// The first two are encoded as an `Option<DistrictState>`, which stored reports have here, under their signatures.
+#[derive(Serialize, Deserialize)]
+enum PackedExtras {
+    Nothing,
+    District(DistrictState),
+    Hub(Health),
+    Publisher(Health, DistrictState, u32),
+}
+
+impl From<PackedExtras> for Extras {
+    fn from(packed: PackedExtras) -> Self {
+        let (health, district, failing_camps) = match packed {
+            PackedExtras::Nothing => (None, None, None),
+            PackedExtras::District(district) => (None, Some(district), None),
+            PackedExtras::Hub(health) => (Some(health), None, None),
+            PackedExtras::Publisher(health, district, failing) => (Some(health), Some(district), Some(failing)),
+        };
+        Self { health, district, failing_camps }
+    }
+}
+
+impl From<Extras> for PackedExtras {
+    fn from(Extras { health, district, failing_camps }: Extras) -> Self {
+        match (health, district) {
+            (None, None) => Self::Nothing,
+            (None, Some(district)) => Self::District(district),
+            (Some(health), None) => Self::Hub(health),
+            (Some(health), Some(district)) => Self::Publisher(health, district, failing_camps.unwrap_or(0)),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -255,6 +297,14 @@ mod tests {
     fn trail(reports: &Reports) -> Vec<(u32, Minutes)> {
         let Some(Content::Trail(passes)) = reports.get(TRUCK) else { return Vec::new() };
         passes.iter().map(|pass| (pass.camp.0, pass.at - START)).collect()
+    }
+
+    #[test]
+    fn a_report_that_was_stored_without_health_keeps_its_bytes() {
+        for district in [None, Some(DistrictState { vehicles: 300, ..DistrictState::default() })] {
+            let extras: Extras = crate::storage::rows::decode(&encode(&district)).unwrap();
+            assert_eq!((extras.district, extras.health, encode(&extras)), (district, None, encode(&district)));
+        }
     }
 
     #[test]

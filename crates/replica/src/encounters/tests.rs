@@ -1,4 +1,4 @@
-use floodline_api::{Coordinates, Locate, Overview, Refusal, Reply, Request};
+use floodline_api::{Alarm, Coordinates, Create, HubHealth, Kind, Locate, Overview, Refusal, Reply, Request};
 use floodline_disk::MemoryDisk;
 use floodline_fleet::Role::{Handheld, Shelter, Truck};
 use serde_json::json;
@@ -198,4 +198,52 @@ fn a_revoked_shelters_correction_is_shown_beside_the_position_that_it_replaced()
     assert_eq!(shown(&mut bed), (Some(at(10.0)), Some(at(11.0))));
     bed.ask(0, locate(10.0));
     assert_eq!(shown(&mut bed), (Some(at(10.0)), None));
+}
+
+fn health_of(bed: &mut Testbed, camp: usize, heard_at: usize) -> HubHealth {
+    overview(bed, heard_at).camps[camp].report.clone().unwrap().health.unwrap()
+}
+
+#[test]
+fn a_shelter_that_refuses_writes_says_so_at_its_next_pass_and_the_alarm_ends_once_it_has_room() {
+    let mut bed = valley();
+    drive(&mut bed, 3, &[1, 0]);
+    let Some(Content::Camp(_, healthy)) = bed.devices[1].encounters.state.reports.get(bed.devices[1].me.device) else {
+        panic!("the hub has made no report")
+    };
+    assert_eq!(encode(&healthy.extras.health.unwrap()).len(), 5);
+    assert_eq!(health_of(&mut bed, 1, 0).alarms, []);
+
+    bed.meet(3, 1);
+    bed.shrink_disk(1, 4 << 20, 0);
+    let fields = serde_json::from_value(json!({"name": "Ana Ruiz"})).unwrap();
+    let write = Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None });
+    (0..3).for_each(|_| assert_eq!(bed.try_to_ask(1, write.clone()), Err(Refusal::Full)));
+    // No report is due for hours yet.
+    bed.wait(Millis::minutes(15));
+    [1, 0].into_iter().for_each(|camp| bed.meet(3, camp));
+    let heard = health_of(&mut bed, 1, 0);
+    assert_eq!((heard.refused_writes, heard.alarms), (3, vec![Alarm::RefusedWrites, Alarm::Disk]));
+
+    bed.shrink_disk(1, 4 << 20, 50);
+    bed.wait(Millis::hours(25));
+    drive(&mut bed, 3, &[1, 0]);
+    assert_eq!(health_of(&mut bed, 1, 0).alarms, []);
+}
+
+#[test]
+fn writes_that_have_been_on_one_disk_for_a_day_a_wrong_clock_and_another_release_are_alarms() {
+    let mut bed = Testbed::divided(&[(Shelter, Some(0)), (Shelter, Some(1)), (Truck, None)]);
+    bed.create(0, json!({"name": "Ana Ruiz"}));
+    bed.wait(Millis::hours(25));
+    drive(&mut bed, 2, &[0, 1]);
+    assert_eq!(health_of(&mut bed, 0, 1).alarms, [Alarm::UnsafeWrites]);
+    assert_eq!(overview(&mut bed, 1).districts[0].report.unwrap().failing_camps, Some(1));
+
+    let hub = &bed.devices[1];
+    let mut vitals = surroundings!(hub).vitals;
+    vitals.time.clock -= 48 * 3600;
+    let health = Checkup::default().take(&hub.cx, Shelter, vitals, EPOCH).describe(Shelter);
+    assert_eq!((health.clock_off_h, &health.alarms), (-48, &vec![Alarm::Clock]));
+    assert_eq!(health.judged(true, "9.0.0").alarms, [Alarm::Clock, Alarm::Version]);
 }

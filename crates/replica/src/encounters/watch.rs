@@ -46,7 +46,7 @@ impl Watch {
             uplinks: Vec::new(),
             silent: silent.len().try_into().unwrap_or(u16::MAX),
             silent_devices: silent.iter().take(MAX_NAMED).map(named).collect(),
-            district: None,
+            extras: Default::default(),
         }
     }
 }

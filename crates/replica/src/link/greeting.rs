@@ -14,7 +14,7 @@ use super::{Link, Peer, refusal};
 use crate::bodies::score::Reach;
 use crate::camp::election;
 use crate::districts::Affiliation;
-use crate::encounters::Surroundings;
+use crate::encounters::surroundings;
 use crate::gossip::state::{Topic, Versions};
 use crate::link::fault::Fault;
 use crate::storage::rows::fingerprint;
@@ -231,12 +231,7 @@ impl Replica {
             self.drop_second_way(id);
             self.links.probe_relayed(&mut self.cx, id);
         }
-        let around = Surroundings {
-            membership: &self.membership,
-            districts: &self.districts,
-            secret: &self.enrolment.secret,
-            traffic: &self.tally.contact,
-        };
+        let around = surroundings!(self);
         self.encounters.meet(&mut self.cx, &mut self.links, around, id);
         Ok(())
     }

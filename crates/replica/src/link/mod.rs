@@ -32,7 +32,7 @@ use crate::camp::discovery::ANSWER_WITHIN;
 use crate::context::Context;
 use crate::custody::copies::Copying;
 use crate::districts::Affiliation;
-use crate::encounters::Surroundings;
+use crate::encounters::surroundings;
 use crate::gossip::state::{Notice, Versions};
 use crate::link::fault::Fault;
 use crate::link::message::ToHub;
@@ -358,12 +358,7 @@ impl Replica {
                 Ok(())
             }
             Message::Encounters(gossip) => {
-                let around = Surroundings {
-                    membership: &self.membership,
-                    districts: &self.districts,
-                    secret: &self.enrolment.secret,
-                    traffic: &self.tally.contact,
-                };
+                let around = surroundings!(self);
                 self.encounters.take(&mut self.cx, &mut self.links, around, id, gossip);
                 Ok(())
             }

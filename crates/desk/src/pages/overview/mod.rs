@@ -1,5 +1,6 @@
 //! The overview for staff: the camps and the vehicles, the totals, and the ferry planner.
 
+mod alarms;
 mod chart;
 mod map;
 mod plan;
@@ -66,6 +67,7 @@ async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let unplaced = overview.camps.iter().filter(|camp| map::drawn_at(camp).is_none()).count();
     let body = html! {
         @if !is_shelter(&visit) { p.notice { (say!("overview.only_at_a_shelter")) } }
+        (alarms::notices(&overview))
         @if unplaced > 0 { p.notice.warning { (say!("overview.unplaced", n = unplaced)) } }
         @for (camp, at) in overview.camps.iter().filter_map(|camp| Some((&camp.name, camp.unconfirmed_position?))) {
             div.notice.warning.partial {

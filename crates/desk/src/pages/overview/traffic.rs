@@ -12,7 +12,8 @@ use crate::words::term;
 const LEAST_SILENCE_S: u64 = 24 * 3600;
 
 pub fn tables(overview: &Overview) -> Vec<Table> {
-    let mut tables = vec![camps(overview), silent(overview), vehicles(overview), routes(overview)];
+    let mut tables =
+        vec![camps(overview), silent(overview), vehicles(overview), routes(overview), super::alarms::table(overview)];
     tables.extend((!overview.districts.is_empty()).then(|| districts(overview)));
     tables
 }

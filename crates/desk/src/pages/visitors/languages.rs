@@ -26,7 +26,7 @@ pub struct Language {
 }
 
 impl Language {
-    fn load((code, direction, source): (&'static str, &'static str, &str)) -> Self {
+    pub fn load((code, direction, source): (&'static str, &'static str, &str)) -> Self {
         let resource = FluentResource::try_new(source.into()).expect("the files in locales/ are valid Fluent");
         let mut bundle = FluentBundle::new(vec![code.parse().expect("the language's code is valid")]);
         bundle.add_resource(&resource).expect("no message is defined twice");

@@ -1,0 +1,29 @@
+//! The feed of changes, by which another system keeps a copy of a shelter's records.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::RecordView;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Follow {
+    /// The `cursor` of the page before. Without one, the feed starts at the first record.
+    pub cursor: Option<String>,
+    /// How many updates the page covers: 500 if left out, and otherwise the nearest number from 1 to 2,000.
+    pub limit: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ChangedRecords {
+    /// Each record that the page's updates changed, as it is now. Long values are `pending`. A record may come again.
+    pub records: Vec<RecordView>,
+    /// Store it together with the records, and send it for the next page. Any shelter of the fleet takes it.
+    pub cursor: String,
+    /// Further changes are already waiting.
+    pub more: bool,
+    /// How many positions of the log the cursor had passed that this shelter lacks, as after a restore or a repair. If
+    /// this is not 0, the follower may have later versions than the shelter. The new cursor is before those positions,
+    /// so their records come again if they return.
+    pub rewound: u64,
+}

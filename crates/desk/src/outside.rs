@@ -1,0 +1,174 @@
+//! The shelter's side of searches from the web: the kiosk's own search, given as JSON, at low priority.
+//!
+//! Searches are run in waves, whose members share the device's turns and syncs. After each wave the device is left alone
+//! for as long as the wave took. A wave takes longer when the device is busy, so searches give way by themselves.
+
+use std::time::Duration;
+
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
+use axum::middleware::from_fn_with_state;
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::device::Device;
+use crate::privacy::{PublicNews, PublicPerson, PublicResults, kiosk_search};
+use crate::seen::{Seen, local};
+
+pub const PUBLIC_SEARCH: &str = "/public/search";
+/// Far more than any name needs.
+pub(crate) const MAX_NAME_CHARS: usize = 120;
+const WAVE: usize = 16;
+const MAX_WAITING: usize = 256;
+/// A search that has waited this long for its wave is refused.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublicQuery {
+    pub name: String,
+}
+
+/// All that leaves the shelter for a search from outside.
+#[derive(Serialize, Deserialize)]
+pub struct PublicAnswer {
+    pub(crate) people: Vec<Told>,
+    pub(crate) more: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Told {
+    pub name: String,
+    #[serde(flatten)]
+    pub news: News,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "news", rename_all = "snake_case")]
+pub(crate) enum News {
+    Safe { age: (u32, u32), places: Vec<SeenAt> },
+    Missing { when: String },
+    Ask,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SeenAt {
+    pub place: String,
+    pub when: String,
+}
+
+/// A relative may be in any time zone, so a time has the shelter's offset.
+fn time(at: i64) -> String {
+    local(at).strftime("%F %H:%M (UTC%:z)").to_string()
+}
+
+fn when(seen: Seen) -> String {
+    if seen.is_a_day() { seen.day_and_time().0 } else { time(seen.from) }
+}
+
+impl From<PublicResults> for PublicAnswer {
+    fn from(results: PublicResults) -> Self {
+        let tell = |PublicPerson { name, news }| {
+            let news = match news {
+                PublicNews::Safe { age, places } => {
+                    let places =
+                        places.iter().map(|(place, seen)| SeenAt { place: place.to_string(), when: when(*seen) });
+                    News::Safe { age, places: places.collect() }
+                }
+                PublicNews::Missing { at } => News::Missing { when: time(at) },
+                PublicNews::AskAtTheDesk => News::Ask,
+            };
+            Told { name, news }
+        };
+        Self { people: results.people.into_iter().map(tell).collect(), more: results.has_more }
+    }
+}
+
+struct Waiting<T> {
+    name: String,
+    since: Instant,
+    answer: oneshot::Sender<T>,
+}
+
+type Queue = mpsc::Sender<Waiting<Option<PublicAnswer>>>;
+
+/// These routes are not behind the desk's guard, which would hand out a session that changes with what was looked at.
+pub(crate) fn routes(device: Device) -> Router {
+    let ((queue, waiting), handle) = (mpsc::channel(MAX_WAITING), device.handle.clone());
+    handle.spawn_vital(run_in_waves(waiting, move |name| {
+        let device = device.new_session();
+        // The reason for a failure is for staff.
+        async move { kiosk_search(&device, &name, device.now()).await.ok().map(PublicAnswer::from) }
+    }));
+    Router::new()
+        .route(PUBLIC_SEARCH, post(search))
+        .route_layer(from_fn_with_state(handle, floodline_node::require_token))
+        .layer(DefaultBodyLimit::max(4 << 10))
+        .with_state(queue)
+}
+
+async fn run_in_waves<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    mut waiting: mpsc::Receiver<Waiting<T>>,
+    search: impl Fn(String) -> F,
+) {
+    let mut wave = Vec::new();
+    while waiting.recv_many(&mut wave, WAVE).await > 0 {
+        let (began, mut running) = (Instant::now(), JoinSet::new());
+        for Waiting { name, answer, .. } in wave.drain(..).filter(|it| it.since.elapsed() < PATIENCE) {
+            let found = search(name);
+            running.spawn(async move { _ = answer.send(found.await) });
+        }
+        while running.join_next().await.is_some() {}
+        tokio::time::sleep(began.elapsed()).await;
+    }
+}
+
+async fn search(State(queue): State<Queue>, body: axum::body::Bytes) -> Response {
+    let refuse = |status: StatusCode, error: &str, message: &str| {
+        (status, Json(serde_json::json!({"error": error, "message": message}))).into_response()
+    };
+    let query = serde_json::from_slice::<PublicQuery>(&body).ok();
+    let Some(PublicQuery { name }) = query.filter(|it| (1..=MAX_NAME_CHARS).contains(&it.name.trim().chars().count()))
+    else {
+        let advice = format!("send {{\"name\": NAME}}, with 1 to {MAX_NAME_CHARS} characters");
+        return refuse(StatusCode::BAD_REQUEST, "invalid", &advice);
+    };
+    let (answer, answered) = oneshot::channel();
+    // A full queue drops the search, and so does a long wait.
+    let _ = queue.try_send(Waiting { name: name.trim().into(), since: Instant::now(), answer });
+    match answered.await {
+        Ok(Some(answer)) => Json(answer).into_response(),
+        Ok(None) => {
+            let advice = "this device cannot tell the public of anybody just now: see its status page";
+            refuse(StatusCode::SERVICE_UNAVAILABLE, "unavailable", advice)
+        }
+        Err(_) => refuse(StatusCode::TOO_MANY_REQUESTS, "busy", "too many searches are waiting: try again shortly"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_searches_has_the_device_for_half_of_the_time_and_the_rest_are_refused() {
+        let ((queue, waiting), start) = (mpsc::channel(MAX_WAITING), Instant::now());
+        let ask = |_| {
+            let (answer, answered) = oneshot::channel();
+            let _ = queue.try_send(Waiting { name: String::new(), since: start, answer });
+            answered
+        };
+        let asked = Vec::from_iter((0..1000).map(ask));
+        tokio::spawn(run_in_waves(waiting, move |_| async move {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            start.elapsed().as_secs()
+        }));
+        let ended = Vec::from_iter(futures_util::future::join_all(asked).await.into_iter().flatten());
+        assert_eq!(ended, [[1; WAVE], [3; WAVE]].concat());
+    }
+}
