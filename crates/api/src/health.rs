@@ -15,6 +15,7 @@ pub struct HubHealth {
     /// Its own writes that are over a day old, and are not yet custodied.
     pub unsafe_writes: u32,
     /// How far its clock is ahead of its estimate of the time. It is 0 within 14 hours.
+    #[schema(value_type = i64)]
     pub clock_off_h: i32,
     /// The release that it runs, such as `0.2.0`.
     pub version: String,

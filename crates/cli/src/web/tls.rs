@@ -8,13 +8,21 @@ use anyhow::{Result, anyhow};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::client::verify_server_name;
-use tokio_rustls::rustls::crypto::ring::default_provider;
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use tokio_rustls::rustls::sign::CertifiedKey;
 
 const READ_EVERY: Duration = Duration::from_secs(60);
+
+#[allow(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, but is far smaller than AWS-LC, and phones have this program too"
+)]
+fn provider() -> CryptoProvider {
+    ring::default_provider()
+}
 
 #[derive(Debug)]
 struct Files {
@@ -30,7 +38,7 @@ impl Files {
         let chain = chain.map_err(|error| anyhow!("cannot read the certificates in {certificate} ({error})"))?;
         let secret = PrivateKeyDer::from_pem_file(&self.key);
         let secret = secret.map_err(|error| anyhow!("cannot read the private key in {key} ({error})"))?;
-        let certified = CertifiedKey::from_der(chain, secret, &default_provider())
+        let certified = CertifiedKey::from_der(chain, secret, &provider())
             .map_err(|error| anyhow!("{certificate} is not a certificate for the key in {key} ({error})"))?;
         verify_server_name(&ParsedCertificate::try_from(certified.end_entity_cert()?)?, &self.host)
             .map_err(|error| anyhow!("{certificate} is not for the name in --host ({error})"))?;
@@ -61,7 +69,7 @@ impl Identity {
 
     pub fn acceptor(self) -> Result<TlsAcceptor> {
         let identity = Arc::new(self);
-        let config = ServerConfig::builder_with_provider(Arc::new(default_provider()));
+        let config = ServerConfig::builder_with_provider(Arc::new(provider()));
         let config = config.with_safe_default_protocol_versions()?.with_no_client_auth();
         let config = config.with_cert_resolver(identity.clone());
         tokio::spawn(async move {

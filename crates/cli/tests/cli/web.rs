@@ -75,6 +75,7 @@ fn the_site_tells_over_https_only_what_the_kiosk_would() {
 
     let mut roots = RootCertStore::empty();
     roots.add(made.cert.der().clone()).unwrap();
+    #[allow(deprecated, reason = "the only provider that is built is ring, as in the program")]
     let config = Arc::new(ClientConfig::builder().with_root_certificates(roots).with_no_client_auth());
     let ask = |route: &str, headers: &str, form: &str| {
         let tls = ClientConnection::new(config.clone(), HOST.try_into().unwrap()).unwrap();

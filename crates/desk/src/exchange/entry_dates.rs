@@ -85,8 +85,9 @@ impl Run {
             return Ok(());
         }
         let saved = tokio::task::spawn_blocking(move || stamped::write(&file, KIND, &after)).await;
-        let failed =
-            |reason: String| Problem::new(StatusCode::SERVICE_UNAVAILABLE, say!("problem.unavailable", reason = reason));
+        let failed = |reason: String| {
+            Problem::new(StatusCode::SERVICE_UNAVAILABLE, say!("problem.unavailable", reason = reason))
+        };
         saved.map_err(|error| failed(error.to_string()))?.map_err(|error| failed(error.to_string()))
     }
 }
