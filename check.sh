@@ -60,6 +60,7 @@ lint_scripts() {
     [ -x $tools/mypy ] || { python3 -m venv target/python && $tools/pip install --quiet ruff==0.17.9 mypy==2.5.0; } || return
     $tools/ruff check --no-cache --line-length 120 "${scripts[@]}" &&
         $tools/mypy --strict --scripts-are-modules --cache-dir target/python/cache "${scripts[@]}" &&
+        scripts/check-alert-rules &&
         scripts/replica-methods &&
         scripts/protocol-counts &&
         scripts/planted-bugs --check
