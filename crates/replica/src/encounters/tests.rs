@@ -207,15 +207,14 @@ fn health_of(bed: &mut Testbed, camp: usize, heard_at: usize) -> HubHealth {
 #[test]
 fn a_shelter_that_refuses_writes_says_so_at_its_next_pass_and_the_alarm_ends_once_it_has_room() {
     let mut bed = valley();
-    drive(&mut bed, 3, &[1, 0]);
+    [1, 0].into_iter().for_each(|camp| bed.meet(3, camp));
     let Some(Content::Camp(_, healthy)) = bed.devices[1].encounters.state.reports.get(bed.devices[1].me.device) else {
         panic!("the hub has made no report")
     };
     assert_eq!(encode(&healthy.extras.health.unwrap()).len(), 5);
     assert_eq!(health_of(&mut bed, 1, 0).alarms, []);
 
-    bed.meet(3, 1);
-    bed.shrink_disk(1, 4 << 20, 0);
+    bed.shrink_disk(1, 4 << 20, 2);
     let fields = serde_json::from_value(json!({"name": "Ana Ruiz"})).unwrap();
     let write = Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None });
     (0..3).for_each(|_| assert_eq!(bed.try_to_ask(1, write.clone()), Err(Refusal::Full)));
@@ -226,8 +225,8 @@ fn a_shelter_that_refuses_writes_says_so_at_its_next_pass_and_the_alarm_ends_onc
     assert_eq!((heard.refused_writes, heard.alarms), (3, vec![Alarm::RefusedWrites, Alarm::Disk]));
 
     bed.shrink_disk(1, 4 << 20, 50);
-    bed.wait(Millis::hours(25));
-    drive(&mut bed, 3, &[1, 0]);
+    bed.skip(Millis::hours(25));
+    [1, 0].into_iter().for_each(|camp| bed.meet(3, camp));
     assert_eq!(health_of(&mut bed, 1, 0).alarms, []);
 }
 
@@ -235,8 +234,8 @@ fn a_shelter_that_refuses_writes_says_so_at_its_next_pass_and_the_alarm_ends_onc
 fn writes_that_have_been_on_one_disk_for_a_day_a_wrong_clock_and_another_release_are_alarms() {
     let mut bed = Testbed::divided(&[(Shelter, Some(0)), (Shelter, Some(1)), (Truck, None)]);
     bed.create(0, json!({"name": "Ana Ruiz"}));
-    bed.wait(Millis::hours(25));
-    drive(&mut bed, 2, &[0, 1]);
+    bed.skip(Millis::hours(25));
+    [0, 1].into_iter().for_each(|camp| bed.meet(2, camp));
     assert_eq!(health_of(&mut bed, 0, 1).alarms, [Alarm::UnsafeWrites]);
     assert_eq!(overview(&mut bed, 1).districts[0].report.unwrap().failing_camps, Some(1));
 
