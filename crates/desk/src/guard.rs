@@ -16,7 +16,7 @@ use crate::state::Desk;
 use crate::visit::{KEY_PREFIX, LOCKED, SEEN, Visit};
 
 /// No script or style but our own files, and no framing: even markup that slipped through could do nothing.
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
+pub const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
                       form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
 
 impl Visit {
@@ -29,9 +29,8 @@ impl Visit {
             self.staff = Some(say!("staff.command_line"));
             return Ok(());
         }
-        // Browsers name the origin of every POST, and no page can forge it. No GET changes anything.
-        let origin = text(headers, header::ORIGIN).split_once("://").map(|origin| origin.1);
-        if !matches!(*method, Method::GET | Method::HEAD) && origin != Some(text(headers, header::HOST)) {
+        // No GET changes anything.
+        if !matches!(*method, Method::GET | Method::HEAD) && !is_from_own_page(headers) {
             return Err(Problem::new(StatusCode::FORBIDDEN, say!("problem.other_site")));
         }
         // The desk is plain HTTP, so anybody on the camp's Wi-Fi could copy a cookie that crossed it.
@@ -49,8 +48,13 @@ fn text(headers: &HeaderMap, name: header::HeaderName) -> &str {
     headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
 }
 
+/// Browsers name the origin of every POST, and no page can forge it.
+pub fn is_from_own_page(headers: &HeaderMap) -> bool {
+    text(headers, header::ORIGIN).split_once("://").map(|origin| origin.1) == Some(text(headers, header::HOST))
+}
+
 /// Another site can point its own name at this computer, so the name that was used counts as well as the address.
-fn is_local(address: IpAddr, headers: &HeaderMap) -> bool {
+pub fn is_local(address: IpAddr, headers: &HeaderMap) -> bool {
     let host = text(headers, header::HOST).parse::<axum::http::uri::Authority>();
     let is_loopback = |host: &str| {
         host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
@@ -66,6 +70,25 @@ fn is_own_name(host: &str) -> bool {
     host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
         || !host.contains('.')
         || [".local", ".localhost", ".lan", ".internal", ".home.arpa"].iter().any(|suffix| host.ends_with(suffix))
+}
+
+/// The pages that lead to a write, or that confirm one, go first as writes do.
+fn can_wait(request: &Request) -> bool {
+    let confirms_a_write =
+        request.uri().query().is_some_and(|query| query.split('&').any(|it| it.starts_with("sent=")));
+    let is_a_form = ["/report", "/sighting", "/sign-in"].contains(&request.uri().path());
+    request.method() == Method::GET && !is_a_form && !confirms_a_write
+}
+
+/// The refusal is plain text, since a page's frame would take a turn of its own.
+pub async fn wait_in_turn(State(desk): State<Arc<Desk>>, request: Request, next: Next) -> Response {
+    if !can_wait(&request) {
+        return next.run(request).await;
+    }
+    desk.handle.in_turn(next.run(request)).await.unwrap_or_else(|_| {
+        let headers = [(header::RETRY_AFTER, "1"), (header::CACHE_CONTROL, "no-store")];
+        (StatusCode::SERVICE_UNAVAILABLE, headers, say!("problem.busy")).into_response()
+    })
 }
 
 pub async fn admit(
@@ -84,7 +107,7 @@ pub async fn admit(
     let known = sent.map(String::from).or_else(|| visit.cookie(&headers, SEEN)).map(Session);
     visit.device.session().clone_from(&known);
 
-    let by_token = visit.desk.handle.admit(&request);
+    let by_token = visit.desk.handle.access().admit(&request);
     let mut response = match visit.identify(&method, &headers, by_token).await {
         Ok(()) => {
             visit.device.author.clone_from(&visit.staff);

@@ -103,11 +103,14 @@ pub(crate) fn routes(device: Device) -> Router {
     handle.spawn_vital(run_in_waves(waiting, move |name| {
         let device = device.new_session();
         // The reason for a failure is for staff.
-        async move { kiosk_search(&device, &name, device.now()).await.ok().map(PublicAnswer::from) }
+        async move {
+            let found = device.handle.in_turn(kiosk_search(&device, &name, device.now())).await;
+            found.ok()?.ok().map(PublicAnswer::from)
+        }
     }));
     Router::new()
         .route(PUBLIC_SEARCH, post(search))
-        .route_layer(from_fn_with_state(handle, floodline_node::require_token))
+        .route_layer(from_fn_with_state(handle.access().clone(), floodline_node::require_token))
         .layer(DefaultBodyLimit::max(4 << 10))
         .with_state(queue)
 }
@@ -144,7 +147,8 @@ async fn search(State(queue): State<Queue>, body: axum::body::Bytes) -> Response
     match answered.await {
         Ok(Some(answer)) => Json(answer).into_response(),
         Ok(None) => {
-            let advice = "this device cannot tell the public of anybody just now: see its status page";
+            let advice =
+                "this device cannot tell the public of anybody just now, or is overloaded: see its status page";
             refuse(StatusCode::SERVICE_UNAVAILABLE, "unavailable", advice)
         }
         Err(_) => refuse(StatusCode::TOO_MANY_REQUESTS, "busy", "too many searches are waiting: try again shortly"),

@@ -73,6 +73,7 @@ use crate::log::indexed::{Growth, IndexedLog};
 use crate::log::write_proofs::Pasts;
 use crate::member::{Cache, Outbox, Outdated, PendingReleases, Recovery, Rescue, Spares};
 use crate::membership::Membership;
+pub use crate::membership::own_revocation::knows_itself_revoked;
 pub use crate::membership::rulings::{Enrolled, Readers, is_key_of_a_ruling};
 pub use crate::membership::undoing::{Undoing, Undone};
 pub use crate::options::{Options, Policy};
@@ -130,6 +131,7 @@ pub struct Replica {
     policy: Policy,
     is_read_only: bool,
     holds_everything: bool,
+    is_unprotected: std::sync::Arc<std::sync::atomic::AtomicBool>,
 
     cx: Context,
     /// The running time, and the host's steady clock, at this start.
@@ -163,6 +165,9 @@ pub struct Replica {
     loss: Loss,
     log_reset: LogReset,
     answers: Answers,
+    answerable: bodies::Answerable,
+    addenda: bodies::Addenda,
+    peer_copies: bodies::PeerCopies,
     pushes: Pushes,
     fetch_requests: FetchRequests,
     room: Room,
@@ -243,7 +248,7 @@ impl Replica {
         let mut membership = Membership::new(&enrolment, options.checks);
         let orphans = Orphans::open(&*disk);
         let log = IndexedLog::open(&*disk, &me, membership.checks.clone(), now.wall, orphans.end());
-        options.search_ahead.attach(log.index());
+        options.search_ahead.attach(&*disk, log.index());
         let cache = Cache::open(&*disk, me.device);
         let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &cache.cut.heads };
         let writer = Writer { device: me.device, incarnation: rng.next_u32() };
@@ -253,6 +258,7 @@ impl Replica {
             log_reset: LogReset::open(&*disk),
             policy: options.policy,
             is_read_only: options.is_read_only,
+            is_unprotected: options.is_unprotected,
             holds_everything: options.holds_everything && me.role == floodline_fleet::Role::Shelter,
             started,
             host_started: now.steady,
@@ -273,6 +279,9 @@ impl Replica {
             lost_spans: LostSpans::open(&*disk),
             loss: Loss::default(),
             answers: Answers::open(&*disk),
+            answerable: bodies::Answerable::default(),
+            addenda: bodies::Addenda::open(&*disk),
+            peer_copies: bodies::PeerCopies::default(),
             pushes: Pushes::open(&*disk, &log, me.role, options.push),
             fetch_requests: FetchRequests::open(&*disk),
             recent_changes: repair::RecentChanges::default(),
@@ -547,6 +556,7 @@ impl Replica {
                 }
             }
             self.advance_exchanges();
+            self.hub.admit_next(&mut self.cx, &mut self.links, &self.exchanges);
             if self.links.loopback.is_empty()
                 && (rung == MAX_RINGS || self.cx.timers.next().is_none_or(|due| due > self.cx.now))
             {
@@ -639,6 +649,7 @@ impl Replica {
             Timer::Recover => self.recover(),
             Timer::RecoveryRound => self.start_recovery_round(),
             Timer::ClearOutbox => self.clear_outbox(),
+            Timer::Parked if self.hub.replays.put_off(&mut self.cx) => {}
             Timer::Parked => self.retry_parked(true),
             Timer::Reclaim => self.reclaim_orphans(),
             Timer::Review => {
@@ -660,7 +671,8 @@ impl Replica {
             Timer::PublishHoldings => self.publish_holdings(),
             Timer::PublishAsks => self.publish_asks(),
             Timer::AskWriters => {
-                let unanswered = self.bodies().unanswered(&self.gossip);
+                let Self { cx, gossip, membership, body_store, answers, .. } = self;
+                let unanswered = self.answerable.unanswered(&*cx.disk, (gossip, membership), body_store, answers);
                 self.hub.ask_writers(&mut self.cx, &mut self.links, unanswered);
             }
             Timer::PublishDoubts => {
@@ -715,13 +727,21 @@ impl Replica {
                     scoping.review(cx, districts, gossip, membership, body_store, awaited);
                     scoping.tell_peers(cx, districts, gossip, membership, links, exchanges);
                 }
-                let partial =
-                    scoping.records_to_complete(cx, districts, membership, &self.log, body_store, &self.answers);
+                let partial = scoping.records_to_complete(
+                    cx,
+                    districts,
+                    membership,
+                    &self.log,
+                    (body_store, &self.answers, &self.addenda),
+                );
                 self.fetch_requests.complete(cx, partial);
             }
-            Timer::HeldBack => self.hub.tell_of_held_back(&mut self.cx, &mut self.links, |member| {
-                self.waiting.held_back_from(member, &self.log, &self.stand_ins, &self.membership)
-            }),
+            Timer::HeldBack => {
+                let changed = self.waiting.take_changed(&self.log, self.stream);
+                self.hub.tell_of_held_back(&mut self.cx, &mut self.links, changed, |member| {
+                    self.waiting.held_back_from(member, &self.log, &self.stand_ins, &self.membership)
+                })
+            }
             Timer::District => {
                 let to_hubs = self.links.values().filter(|link| link.is_joining() || self.me.role.is_vehicle());
                 self.districts.meet_all(&mut self.cx, &self.membership, to_hubs);
@@ -736,6 +756,7 @@ impl Replica {
         let new = &Vec::from_iter(&growth.updates);
         self.scoping.note_updates(&mut self.cx, &self.districts, &self.membership, &self.log, growth.edition_of, new);
         if !self.waiting.is_empty() || self.hub.has_told_of_held_back() {
+            self.waiting.note_updates(new);
             self.districts.tell_of_held_back_soon(&mut self.cx);
         }
         self.stand_ins.note_rulings(&mut *self.cx.disk, &self.membership, new);

@@ -12,6 +12,8 @@ mod following;
 mod full_drives;
 mod keys;
 mod links;
+mod locks;
+mod mixed_folders;
 mod photos;
 #[path = "../../../lab/tests/desk/ports.rs"]
 mod ports;

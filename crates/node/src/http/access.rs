@@ -1,13 +1,16 @@
 //! Which permission each route needs, and the check of a request's token against it.
 
+use std::sync::Arc;
+
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use floodline_api::AccessScope;
 use floodline_api::Permission::{self, *};
 
 use super::reply::Problem;
-use crate::Handle;
+use crate::{Folder, FolderError, Tokens};
 
 /// It has the desk's routes too. Any route that is not here needs `Administer`, so a new one is closed until it is listed.
 const ROUTES: &[(&str, &str, Permission)] = &[
@@ -62,7 +65,28 @@ pub enum Denied {
     Needs(Permission),
 }
 
-impl Handle {
+/// A device's tokens. It needs no key, so a locked device has it too.
+#[derive(Clone)]
+pub struct Access {
+    /// The one in the file `token`.
+    own: Arc<str>,
+    scoped: Tokens,
+}
+
+impl Access {
+    pub(crate) fn open(folder: &Folder) -> Result<Self, FolderError> {
+        Ok(Self { own: folder.ensure_token()?.into(), scoped: Tokens::of(folder) })
+    }
+
+    /// The time taken says nothing of how near the candidate was.
+    pub(crate) fn is_own(&self, candidate: &str) -> bool {
+        blake3::hash(candidate.as_bytes()) == blake3::hash(self.own.as_bytes())
+    }
+
+    fn scope_of(&self, token: &str) -> Option<AccessScope> {
+        if self.is_own(token) { Some(AccessScope::Admin) } else { self.scoped.check(token) }
+    }
+
     /// Checks that a request has a token whose scope allows the route that it has matched.
     pub fn admit(&self, request: &Request) -> Result<(), Denied> {
         let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
@@ -74,8 +98,8 @@ impl Handle {
 }
 
 /// Middleware for routes that only a token opens.
-pub async fn require_token(State(handle): State<Handle>, request: Request, next: Next) -> Response {
-    match handle.admit(&request) {
+pub async fn require_token(State(access): State<Access>, request: Request, next: Next) -> Response {
+    match access.admit(&request) {
         Ok(()) => next.run(request).await,
         Err(denied @ Denied::Needs(_)) => Problem::new(StatusCode::FORBIDDEN, "forbidden", denied).into_response(),
         Err(denied @ Denied::NoToken) => {

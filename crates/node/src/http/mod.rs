@@ -5,6 +5,7 @@ mod connections;
 mod description;
 mod freight;
 mod keys;
+mod locked;
 mod metrics;
 mod photos;
 mod reply;
@@ -23,9 +24,10 @@ use axum::routing::get;
 use axum::{Json, Router};
 use tokio::net::TcpListener;
 
-pub use self::access::{Denied, bearer_token, require_token};
+pub use self::access::{Access, Denied, bearer_token, require_token};
 pub use self::connections::serve_connections;
 pub use self::description::openapi;
+pub use self::locked::wait_for_key;
 use self::reply::Problem;
 use crate::{Config, Handle, StartError};
 
@@ -34,23 +36,44 @@ const MAX_BODY_BYTES: usize = 8 * floodline_record::MAX_WRITE_BYTES;
 /// The most connections from all other computers together.
 const MAX_REMOTE: usize = 256;
 
-pub fn serve(config: &Config, handle: Handle, pages: Router) -> Result<SocketAddr, StartError> {
+fn bind(config: &Config) -> Result<(SocketAddr, std::net::TcpListener), StartError> {
     let bind = || {
         let listener = std::net::TcpListener::bind(config.api)?;
         listener.set_nonblocking(true)?;
-        Ok((listener.local_addr()?, TcpListener::from_std(listener)?))
+        Ok((listener.local_addr()?, listener))
     };
-    let (address, listener) = bind().map_err(StartError::listening(config.api, "api"))?;
+    bind().map_err(StartError::listening(config.api, "api"))
+}
 
-    let mut api = Router::new().nest("/v1", routes::v1()).route("/metrics", get(metrics::metrics));
-    api = match config.require_token {
-        true => api.route_layer(from_fn_with_state(handle.clone(), require_token)),
+fn guarded<S: Clone + Send + Sync + 'static>(api: Router<S>, config: &Config, access: Access) -> Router<S> {
+    match config.require_token {
+        true => api.route_layer(from_fn_with_state(access, require_token)),
         false => api.route_layer(axum::middleware::from_fn(refuse_browsers)),
-    };
+    }
+}
+
+/// `listener` is the one at which the device has waited for its key, if it had to.
+pub fn serve(
+    config: &Config,
+    listener: Option<std::net::TcpListener>,
+    handle: Handle,
+    [pages, locked_pages]: [Router; 2],
+) -> Result<SocketAddr, StartError> {
+    let listener = listener.map_or_else(|| bind(config).map(|(_, listener)| listener), Ok)?;
+    let adopted = listener.local_addr().and_then(|address| Ok((address, TcpListener::from_std(listener)?)));
+    let (address, listener) = adopted.map_err(StartError::listening(config.api, "api"))?;
+
+    let api = Router::new().nest("/v1", routes::v1()).route("/metrics", get(metrics::metrics));
+    let api = guarded(api, config, handle.access.clone());
     let api = api.route("/openapi.json", get(async || Json(openapi()))).layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
-    let router = api.with_state(handle.clone()).merge(pages);
-    handle.spawn_vital(serve_connections(listener, router, MAX_REMOTE, |stream| async { Ok(stream) }));
+    let gate = locked::Gate { keyring: handle.keyring.clone(), pages: locked_pages };
+    let router = api.with_state(handle.clone()).merge(pages).layer(from_fn_with_state(gate, locked::unless_revoked));
+    handle.spawn_vital(accept(listener, router));
     Ok(address)
+}
+
+async fn accept(listener: TcpListener, router: Router) {
+    serve_connections(listener, router, MAX_REMOTE, |stream| async { Ok(stream) }).await;
 }
 
 /// With no token to stop it, any web page that is open on this computer could call the API.

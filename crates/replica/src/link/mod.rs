@@ -36,6 +36,7 @@ use crate::encounters::surroundings;
 use crate::gossip::state::{Notice, Versions};
 use crate::link::fault::Fault;
 use crate::link::message::ToHub;
+use crate::membership::own_revocation;
 use crate::storage::rows::encode;
 use crate::thin::Pacer;
 use crate::timers::Timer;
@@ -106,6 +107,11 @@ pub(crate) struct Link {
 }
 
 impl Link {
+    fn queue(&mut self, message: &Message) {
+        let is_in_camp = self.peer.as_ref().is_none_or(|peer| peer.bond == Bond::Camp);
+        self.channel.send(&if is_in_camp { encode(message) } else { message.for_a_contact() });
+    }
+
     /// Whether part of a message has come. On a slow radio, a batch of writes takes many seconds.
     pub fn is_within_a_message(&self) -> bool {
         self.channel.wasted() > 0
@@ -161,7 +167,7 @@ impl Links {
         if to == LOCAL {
             self.loopback.push_back(message.into());
         } else if let Some(link) = self.open.get_mut(&to) {
-            link.channel.send(&encode(&message.into()));
+            link.queue(&message.into());
             link.listening_since = None;
             self.sendable.insert(to);
             if link.channel.queued() > MAX_QUEUED_BYTES {
@@ -258,7 +264,7 @@ impl Replica {
                 && let Some(message) = self.next_in_turn(id)
                 && let Some(link) = self.links.get_mut(&id)
             {
-                link.channel.send(&encode(&message));
+                link.queue(&message);
             }
             let (before, Some(link)) = (out.len(), self.links.get_mut(&id)) else { break };
             let allowed = link.pacer.as_ref().map_or(room, |pacer| before + pacer.allowance(self.cx.now));
@@ -328,7 +334,15 @@ impl Replica {
         match message {
             _ if self.links.get(&id).is_some_and(|link| link.is_refused) => Ok(()),
             Message::Hello(hello) => self.greet(id, hello),
-            Message::TurnedAway => self.links.take_refusal(&mut *self.cx.disk, id).map(|()| self.hang_up(id)),
+            Message::TurnedAway(proof) if proof.is_within_bounds() => {
+                self.links.take_refusal(&mut *self.cx.disk, id)?;
+                proof.certificates.iter().for_each(|certificate| _ = self.admit(certificate));
+                let shown = proof.rulings(&self.membership);
+                own_revocation::review(&mut *self.cx.disk, self.me.device, &self.membership, &shown);
+                self.hang_up(id);
+                Ok(())
+            }
+            Message::TurnedAway(_) => Err(Fault::Overloaded),
             _ if id != LOCAL && !self.links.get(&id).is_some_and(|link| link.greeted) => Err(Fault::OutOfTurn),
             Message::MembershipVersions(versions) => {
                 self.compare_memberships(id, versions);
@@ -353,8 +367,10 @@ impl Replica {
                 Ok(())
             }
             Message::Pong => Ok(()),
-            Message::Release(number) => {
-                self.cx.actions.extend(self.links.get_mut(&id).and_then(|link| link.take_release(number)));
+            Message::Release(number, is_unprotected) => {
+                self.cx
+                    .actions
+                    .extend(self.links.get_mut(&id).and_then(|link| link.take_release(number, is_unprotected)));
                 Ok(())
             }
             Message::Encounters(gossip) => {
@@ -413,10 +429,12 @@ impl Replica {
                 | SyncMessage::Carried(_)
                 | SyncMessage::Overtaking(_),
             ) => traffic.bodies += bytes,
-            Message::Ping | Message::Pong | Message::Received(_) | Message::TurnedAway => traffic.bookkeeping += bytes,
+            Message::Ping | Message::Pong | Message::Received(_) | Message::TurnedAway(_) => {
+                traffic.bookkeeping += bytes
+            }
             Message::Handover(_) | Message::Copying(Copying::BodyStore { .. }) => traffic.bodies += bytes,
             Message::Copying(_) => traffic.lookups += bytes,
-            Message::District(_) | Message::Release(_) => traffic.handshakes += bytes,
+            Message::District(_) | Message::Release(..) => traffic.handshakes += bytes,
             Message::Routes(_) => traffic.scores += bytes,
             // Its bytes are counted on the link that they make.
             Message::Tunnel(_) => {}
