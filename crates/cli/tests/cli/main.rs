@@ -1,5 +1,6 @@
 //! The `floodline` program, run as a person would run it.
 
+mod alarms;
 mod backups;
 mod bad_input;
 mod description;
@@ -7,6 +8,7 @@ mod districts;
 mod drives;
 mod edits;
 mod enrolment;
+mod following;
 mod full_drives;
 mod keys;
 mod links;
@@ -20,6 +22,7 @@ mod roll_out;
 mod rulings;
 mod running;
 mod same_answers;
+mod scopes;
 mod searching;
 mod secrets;
 mod site;
@@ -28,3 +31,4 @@ mod stranded;
 mod strangers;
 mod thin_links;
 mod upgrades;
+mod web;

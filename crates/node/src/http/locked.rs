@@ -91,7 +91,7 @@ async fn unlock(
 /// Meanwhile the device sends no beacon and takes no link, so its camp elects a hub as it would without it.
 pub fn wait_for_key(folder: &Folder, config: &Config, pages: Router) -> Result<TcpListener, StartError> {
     let _lock = floodline_store::lock(folder.path())?;
-    let (label, token) = (folder.prepare_to_wait()?, folder.ensure_token()?);
+    let (label, access) = (folder.prepare_to_wait()?, super::Access::open(folder)?);
     let (address, listener) = super::bind(config)?;
     let (keyring, is_over) = (folder.keyring().clone(), Arc::<AtomicBool>::default());
     let status = Status {
@@ -105,7 +105,7 @@ pub fn wait_for_key(folder: &Folder, config: &Config, pages: Router) -> Result<T
         .route(WHILE_WAITING[0], get(async move || answer(status, Session::default())))
         .route(WHILE_WAITING[1], post(unlock));
     let gate = Gate { keyring: keyring.clone(), pages };
-    let router = super::guarded(api, config, token.into()).with_state(keyring.clone());
+    let router = super::guarded(api, config, access).with_state(keyring.clone());
     let router = router.layer(from_fn_with_state((gate, is_over.clone()), while_waiting));
 
     if let Err(error) = folder.note_addresses(Addresses { api: Some(address), links: None }) {
@@ -123,7 +123,7 @@ pub fn wait_for_key(folder: &Folder, config: &Config, pages: Router) -> Result<T
     };
     let serve = async {
         tokio::select! {
-            () = super::connections::accept(tokio::net::TcpListener::from_std(listener.try_clone()?)?, router) => {}
+            () = super::accept(tokio::net::TcpListener::from_std(listener.try_clone()?)?, router) => {}
             () = ask_keystore() => {}
             () = keyring.unlocked() => {}
         }

@@ -1,5 +1,6 @@
 //! The HTTP/JSON API.
 
+mod access;
 mod connections;
 mod description;
 mod freight;
@@ -13,9 +14,8 @@ mod roll;
 mod routes;
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::extract::{DefaultBodyLimit, Request};
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
@@ -24,6 +24,8 @@ use axum::routing::get;
 use axum::{Json, Router};
 use tokio::net::TcpListener;
 
+pub use self::access::{Access, Denied, bearer_token, require_token};
+pub use self::connections::serve_connections;
 pub use self::description::openapi;
 pub use self::locked::wait_for_key;
 use self::reply::Problem;
@@ -31,6 +33,8 @@ use crate::{Config, Handle, StartError};
 
 /// Room for the largest write even if every character of it is escaped.
 const MAX_BODY_BYTES: usize = 8 * floodline_record::MAX_WRITE_BYTES;
+/// The most connections from all other computers together.
+const MAX_REMOTE: usize = 256;
 
 fn bind(config: &Config) -> Result<(SocketAddr, std::net::TcpListener), StartError> {
     let bind = || {
@@ -41,9 +45,9 @@ fn bind(config: &Config) -> Result<(SocketAddr, std::net::TcpListener), StartErr
     bind().map_err(StartError::listening(config.api, "api"))
 }
 
-fn guarded<S: Clone + Send + Sync + 'static>(api: Router<S>, config: &Config, token: Arc<str>) -> Router<S> {
+fn guarded<S: Clone + Send + Sync + 'static>(api: Router<S>, config: &Config, access: Access) -> Router<S> {
     match config.require_token {
-        true => api.route_layer(from_fn_with_state(token, require_token)),
+        true => api.route_layer(from_fn_with_state(access, require_token)),
         false => api.route_layer(axum::middleware::from_fn(refuse_browsers)),
     }
 }
@@ -60,38 +64,16 @@ pub fn serve(
     let (address, listener) = adopted.map_err(StartError::listening(config.api, "api"))?;
 
     let api = Router::new().nest("/v1", routes::v1()).route("/metrics", get(metrics::metrics));
-    let api = guarded(api, config, handle.token.clone());
+    let api = guarded(api, config, handle.access.clone());
     let api = api.route("/openapi.json", get(async || Json(openapi()))).layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
     let gate = locked::Gate { keyring: handle.keyring.clone(), pages: locked_pages };
     let router = api.with_state(handle.clone()).merge(pages).layer(from_fn_with_state(gate, locked::unless_revoked));
-    handle.spawn_vital(connections::accept(listener, router));
+    handle.spawn_vital(accept(listener, router));
     Ok(address)
 }
 
-/// The time taken says nothing of how near the candidate was.
-pub fn is_token(token: &str, candidate: &str) -> bool {
-    blake3::hash(candidate.as_bytes()) == blake3::hash(token.as_bytes())
-}
-
-/// The token in the value of an `Authorization` header.
-///
-/// ```
-/// assert_eq!(floodline_node::bearer_token("bearer  abc"), Some("abc"));
-/// assert_eq!(floodline_node::bearer_token("Basic abc"), None);
-/// ```
-pub fn bearer_token(authorization: &str) -> Option<&str> {
-    let (scheme, token) = authorization.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim_start())
-}
-
-async fn require_token(State(token): State<Arc<str>>, request: Request, next: Next) -> Response {
-    let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    if header.and_then(bearer_token).is_some_and(|candidate| is_token(&token, candidate)) {
-        return next.run(request).await;
-    }
-    let advice = "send `Authorization: Bearer TOKEN`, with the token in the file `token` in the device's data folder";
-    let problem = Problem::new(StatusCode::UNAUTHORIZED, "unauthorized", advice);
-    ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response()
+async fn accept(listener: TcpListener, router: Router) {
+    serve_connections(listener, router, MAX_REMOTE, |stream| async { Ok(stream) }).await;
 }
 
 /// With no token to stop it, any web page that is open on this computer could call the API.
