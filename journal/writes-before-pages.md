@@ -15,7 +15,8 @@ held hundreds of searches. A turn answered them all before its sync, and a write
 | **At most one search or list in a turn, and none in a write's first turn** (`turns.rs`) | Chosen too. It bounds a write's wait by two of them, whoever asked: the desk's own tasks are not admitted at the door |
 
 A page gives up its place after half a second. Otherwise a few lists that wait for the catalogue after a start would have every other page refused.
-So pages that each cost over a quarter of a second of CPU can still pile up. Nobody is refused while 32 or fewer wait, which is more than a camp's own browsers.
+At first any number could do so. On a starved computer every page was that slow, they piled up, and with 160 clients their p99 was 10 s. Now only 16 can.
+Nobody is refused while 32 or fewer wait, which is more than a camp's own browsers.
 
 The forms for a report and a sighting, signing in, and the page that confirms a write are not queued. Phones queue nothing, since their pages wait for the hub.
 Searches that phones send to their hub over links are still made on its replica's thread.

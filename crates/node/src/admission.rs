@@ -8,13 +8,15 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 const MAX_WAIT: Duration = Duration::from_secs(1);
 /// A camp's own few browsers are better served late than refused.
 const SMALLEST_CROWD: usize = 32;
-/// Work that takes longer is mostly waiting, as for a list that is still being built, so it gives up its place.
+/// Work that takes longer may only be waiting, as for a list that is still being built, so it gives up its place.
 const MAX_STAY: Duration = Duration::from_millis(500);
+/// Only so many do at once. Otherwise a processor that made every page slow would be given more and more of them.
+const MAX_LINGERING: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the device has more searches and pages to answer than it can: try again in a moment")]
@@ -22,6 +24,7 @@ pub struct Overloaded;
 
 pub(crate) struct Admission {
     places: Semaphore,
+    lingering: Semaphore,
     waiting: AtomicUsize,
 }
 
@@ -37,7 +40,11 @@ impl Drop for Waiting<'_> {
 impl Admission {
     /// Each core has one request to work on while another is with the replica.
     pub fn for_cores(cores: usize) -> Self {
-        Self { places: Semaphore::new(2 * cores), waiting: AtomicUsize::new(0) }
+        Self {
+            places: Semaphore::new(2 * cores),
+            lingering: Semaphore::new(MAX_LINGERING),
+            waiting: AtomicUsize::new(0),
+        }
     }
 
     pub async fn run<T>(&self, work: impl Future<Output = T>) -> Result<T, Overloaded> {
@@ -52,19 +59,24 @@ impl Admission {
         };
         drop(waiting);
         let mut work = pin!(work);
-        let early = timeout(MAX_STAY, &mut work).await;
+        let step_aside = async {
+            sleep(MAX_STAY).await;
+            self.lingering.acquire().await
+        };
+        let _lingering = tokio::select! {
+            biased;
+            outcome = &mut work => return Ok(outcome),
+            lingering = step_aside => lingering,
+        };
         drop(place);
-        Ok(match early {
-            Ok(outcome) => outcome,
-            Err(_) => work.await,
-        })
+        Ok(work.await)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use futures_util::future::join_all;
-    use tokio::time::{Instant, sleep};
+    use tokio::time::Instant;
 
     use super::*;
 
@@ -91,5 +103,12 @@ mod tests {
     async fn requests_that_wait_for_a_minute_do_not_hold_up_the_next() {
         let minute = Duration::from_secs(60);
         assert_eq!(answers(5, minute).await[4], (MAX_STAY + minute, true));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_requests_do_not_pile_up() {
+        let minute = Duration::from_secs(60);
+        let first_minute = answers(SMALLEST_CROWD, minute).await.into_iter().filter(|it| it.0 < 2 * minute);
+        assert_eq!(first_minute.count(), 4 + MAX_LINGERING);
     }
 }
