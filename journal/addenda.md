@@ -50,6 +50,9 @@ Each column is one simulated run of the scenario above, without its reads and se
 
 Step 1 is addenda, completion last, compressed lists and the memory of peers' copies. Step 2 ranks addenda above young spare copies, waits for their backlog, and adds `Answerable` and the memory of peers' labels.
 
+Step 2 ranked addenda above a fresh bundle's first hand-over too, by mistake, which a story caught. They now rank below that.
+Compressed lists also shifted the passes of the story `summaries-outrun-bodies` by a few bytes, and a sighting's small bundle then waited behind one that took the whole pass. Small bundles that lack custody now go first.
+
 **A wrong guess.** Step 2 completed no more records. Remains were still 6.0 MB, where we expected 3. We put that down to notes that are written days before their record's create arrives, which were taken for their own district's.
 They are now addressed to the creator's district. In step 1, saying that a load was already there also took a message each, 19 MB in all, so it is now an index in the reply to the offer.
 
@@ -66,4 +69,4 @@ It passes those on when a link opens, or when a holder is lost. A unit test hold
 
 ## Not done
 
-Pushes keep their rank, which is below any bundle's first hand-over once that is four hours old. `valley-1000 --waiting` was not run.
+Pushes keep their rank, which is below a bundle's first hand-over once that is four hours old. `valley-1000 --waiting` was not run.

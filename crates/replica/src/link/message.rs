@@ -352,9 +352,9 @@ pub(crate) struct Prefix {
 /// A light bundle of edits that is this old goes ahead of the backlog of other bundles.
 const EDITS_OVERDUE_HOURS: u8 = 36;
 
-/// An addendum is the only copy that is making its texts' records whole. It goes after pressing pushes, and after any bundle
-/// that has long been on its way, but ahead of the spare copies of one that has not.
-const ADDENDUM_STEP: u32 = 13;
+/// An addendum is the only copy that is making its texts' records whole. It goes after pressing pushes and any bundle's
+/// first hand-over, but ahead of the spare copies of a young bundle.
+const ADDENDUM_STEP: u32 = 11;
 
 /// Why a load should cross a link, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
