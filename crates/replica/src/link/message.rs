@@ -356,6 +356,9 @@ const EDITS_OVERDUE_HOURS: u8 = 36;
 /// first hand-over, but ahead of the spare copies of a young bundle.
 const ADDENDUM_STEP: u32 = 11;
 
+/// Among bundles that lack custody, those up to this size go first, since one large one can take a short pass whole.
+const QUICK_BYTES: u32 = 1 << 10;
+
 /// Why a load should cross a link, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Urgency {
@@ -422,7 +425,8 @@ impl Offer {
             Urgency::Delivery => 8,
             Urgency::Race => 3,
             Urgency::Spare => 1,
-            Urgency::Custody | Urgency::Asked | Urgency::Completion | Urgency::Spread => {
+            Urgency::Custody => return (self.urgency, Reverse((self.bytes <= QUICK_BYTES).into())),
+            Urgency::Asked | Urgency::Completion | Urgency::Spread => {
                 return (self.urgency, Reverse(0));
             }
         };

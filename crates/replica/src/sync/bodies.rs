@@ -46,8 +46,6 @@ const OVERDUE_BYTES: u64 = 512 << 10;
 /// A bundle that is at no shelter after this many hours goes ahead of summaries too.
 const CUSTODY_OVERDUE_HOURS: u8 = 12;
 const CUSTODY_OVERDUE_BYTES: u64 = 1536 << 10;
-/// Among bundles that lack custody, those up to this size go first, since one large one can take a short pass whole.
-const QUICK_BYTES: u32 = 1 << 10;
 const OFFER_EVERY: Millis = Millis::seconds(2);
 const OFFER_AGAIN: Millis = Millis(250);
 /// What was put off is not put off again this soon. Making room for it may let go of what came, which would come again.
@@ -131,8 +129,7 @@ impl Loading {
             self.early_bytes += if self.has_offered { 0 } else { u64::from(offer.bytes) };
             self.wanted.push_back((offer, prefix));
         }
-        let is_quick = |offer: &Offer| offer.urgency == Urgency::Custody && offer.bytes <= QUICK_BYTES;
-        self.wanted.make_contiguous().sort_by_key(|(offer, _)| (offer.rank(), !is_quick(offer)));
+        self.wanted.make_contiguous().sort_by_key(|(offer, _)| offer.rank());
         had.iter().map(|&index| offers.get(usize::from(index)).map(|offer| offer.load).ok_or(Fault::Garbled)).collect()
     }
 
