@@ -75,7 +75,9 @@ impl Watchdog {
                 if withdraw_during(began, &turns, &announced) {
                     tracing::warn!("this device has been busy for {:?}, and its drive may be failing", due - began);
                 }
-                _ = turns.wait_for(|&turn| turn != Some(began)).await;
+                if turns.wait_for(|&turn| turn != Some(began)).await.is_err() {
+                    break;
+                }
             }
         };
         (watchdog, task)
