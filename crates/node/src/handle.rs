@@ -60,7 +60,7 @@ pub struct Handle {
     pub(crate) time: SharedTime,
     pub(crate) enrolment: Arc<Enrolment>,
     pub(crate) keyring: crate::Keyring,
-    pub(crate) token: Arc<str>,
+    pub(crate) access: crate::Access,
     pub(crate) reception: Arc<Reception>,
     pub(crate) last_heard: LastHeard,
     pub(crate) reachability: Reachability,
@@ -198,7 +198,12 @@ impl Handle {
 
     /// Whether this is the token in the data folder. The time taken says nothing of how near it was.
     pub fn is_token(&self, candidate: &str) -> bool {
-        crate::http::is_token(&self.token, candidate)
+        self.access.is_own(candidate)
+    }
+
+    /// For pages that check a request's token against its scope.
+    pub fn access(&self) -> &crate::Access {
+        &self.access
     }
 
     /// Completes when the device has stopped, whether it was asked to or not.

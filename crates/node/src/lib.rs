@@ -30,6 +30,7 @@ mod revocation;
 pub mod stamped;
 mod surroundings;
 mod time;
+mod tokens;
 mod turns;
 mod unsaved;
 
@@ -46,13 +47,14 @@ pub use floodline_store::Syncing;
 pub use floodline_vault::{Credential, FolderKey, Vault};
 pub use folder::{Addresses, Folder, FolderError, store_key};
 pub use handle::{Event, Handle, Unavailable};
-pub use http::{bearer_token, openapi};
+pub use http::{Access, Denied, bearer_token, openapi, require_token, serve_connections};
 pub use joining::{Code, Invitation, InviteError, JoinError, OpenInvitation, join, rejoin};
 pub use key_files::FleetFile;
 pub use keyring::Keyring;
 pub use known_devices::{DeviceFilter, KnownDevice};
 pub use node::{Node, Setup, StartError};
 pub use surroundings::{Bell, Pulse, Surroundings};
+pub use tokens::{TokenError, Tokens};
 
 /// Fresh randomness from the operating system.
 pub fn random<const N: usize>() -> [u8; N] {

@@ -144,7 +144,7 @@ impl Setup {
             }
             opened => (Some(opened?), None),
         };
-        let token = folder.ensure_token()?.into();
+        let access = crate::Access::open(folder)?;
         folder.make_private();
         folder.keyring().use_keystore(config.keystore);
         let mut revocation = self.locks_when_revoked.then(|| RevocationWatch::new(folder.keyring().clone()));
@@ -168,7 +168,7 @@ impl Setup {
             bell: bell.clone(),
             enrolment: Arc::new(enrolment.clone()),
             keyring: folder.keyring().clone(),
-            token,
+            access,
             time: Default::default(),
             last_heard: LastHeard::new(&enrolment.certificate.claims),
             reachability: Default::default(),

@@ -20,6 +20,7 @@ mod locked;
 mod marks;
 mod missing;
 mod others;
+pub mod outside;
 pub mod overview;
 mod parts;
 mod person;
