@@ -59,7 +59,7 @@ use self::written::{Gap, GapQueue};
 use crate::camp::election;
 use crate::camp::sealing::LEAN_SEAL;
 use crate::context::Context;
-use crate::custody::copies::Relay;
+use crate::custody::copies::{CROWD, Relay};
 use crate::custody::holdings::BodyRange;
 use crate::link::fault::Fault;
 use crate::link::message::{ToHub, ToMember};
@@ -394,7 +394,7 @@ impl Replica {
             {
                 // A client is waiting. Loose entries go with their bodies and after older ones, but segments go first.
                 self.cx.timers.set(Timer::Seal, self.last_seal + LEAN_SEAL);
-            } else if self.hub.unreleased.are_keepers_far_behind() {
+            } else if self.hub.members.len() > CROWD && self.hub.unreleased.are_keepers_far_behind() {
                 self.cx.timers.set(Timer::Seal, self.last_seal + holding_back::SEAL_WHEN_FAR_BEHIND);
             }
         }

@@ -41,6 +41,8 @@ const WINDOW_BYTES: u64 = 64 << 10;
 /// A burst of this much is bulk, such as an import. It is left to the log, which compresses it in batches. A radio at an
 /// eighth of its speed carries half as much twice in 2 minutes, and at full speed the log needs well under a minute.
 const BULK_BYTES: u64 = 4 << 20;
+/// More writers than this are a crowd. The windows of fewer cannot fill the radio, so they go on while the log catches up.
+pub(crate) const CROWD: usize = 8;
 
 /// What a write takes on the radio, with its signature and its dependencies.
 const fn cost(bytes: u64) -> u64 {

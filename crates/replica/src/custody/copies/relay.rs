@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_record::{DeviceId, UpdateId};
 
-use super::{BULK_BYTES, Copying, Due, FRESH_FOR, LONGEST_PAUSE, WINDOW_BYTES, Wanted, cost};
+use super::{BULK_BYTES, CROWD, Copying, Due, FRESH_FOR, LONGEST_PAUSE, WINDOW_BYTES, Wanted, cost};
 use crate::context::Context;
 use crate::custody::COPIES;
 use crate::link::LOCAL;
@@ -141,7 +141,7 @@ pub(crate) struct Relay {
     known_candidates: BTreeSet<LinkId>,
     /// The peers that have refused a write since they last said that they had room.
     refusing: BTreeSet<LinkId>,
-    /// When the log last gave another holder to a write that had waited in a backlog.
+    /// When the log last gave another holder to a write that had waited in a crowd's backlog.
     log_progress: Millis,
     paused_until: Millis,
     last_urgent: Millis,
@@ -279,6 +279,7 @@ impl Relay {
         self.invite_retries(&candidates, &mut review);
         self.demote_burst();
 
+        let is_crowd = self.writers.len() > CROWD;
         let (mut ready, mut finished, mut count) = (Vec::new(), Vec::new(), 0);
         for (&link, writer) in &mut self.writers {
             let mut turn = writer.turn.max(self.turn);
@@ -291,7 +292,7 @@ impl Relay {
                 }
                 let mut holders = holders(request.write, request.is_urgent);
                 let has_gained = (1..holders.len()).contains(&std::mem::replace(&mut request.holders, holders.len()));
-                let is_logs_work = request.answers.is_empty() && !request.is_urgent;
+                let is_logs_work = is_crowd && request.answers.is_empty() && !request.is_urgent;
                 if has_gained && is_logs_work && now - request.since >= LOG_FIRST.0 {
                     self.log_progress = now;
                 }
