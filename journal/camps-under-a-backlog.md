@@ -50,7 +50,8 @@ Its profile is then flat: 18% is coding summaries, 14% matching names, 9% lookin
 | other runs | before | after |
 | --- | --- | --- |
 | `fork --draft`: the share of notices of held-back writes, in hours 11 and 12 | 51% at `c3f2551` | Under 5% |
-| The same 15,000 on loopback, with the laptop wiped when it has 64% and back 10 s later | Not run | Custodied 86 s after the return |
+| The same: how far it got | It crawled from hour 12 | Hour 43 and 53% of the events, with a flat profile. The run was stopped, and not checked |
+| 15,000 on loopback, with the laptop wiped when it has 64% and back 10 s later | Not run | Custodied 86 s after the return |
 | 15,000 written beside the laptop at 2 Mbps, before evidence was merged | Not run | 79% custodied in 122 s. Evidence for all 200 then left at once, 2 MB of it, and most links were lost |
 
 
@@ -64,11 +65,15 @@ Its profile is then flat: 18% is coding summaries, 14% matching names, 9% lookin
   heavy copies in its first seconds. Heavy writes gain most from the relay, so only those under 8 KB wait for the log.
 - **A pause between readings that went by their length alone.** A phone hub with a fifth of a core still spent 87% of its time decoding, since each pause was over
   before the reading that began it.
+- **Holding the relay back for the log in every camp.** With six phones on a slow radio, the hub then placed nothing while its keepers caught up, and
+  `a_hub_goes_on_placing_writes_until_it_has_them_all` failed. That rule, and sealing early for keepers that are far behind, now apply only beyond eight writers.
 - **Not following a member's log until its turn** needs no pause. But the member then says that it has sent everything, and the hub asks for its writes again.
 
 ## What is still so
 
 - [A camp of 200 that loses its laptop in the middle of a backlog](bugs/crowd-loses-its-laptop-under-a-backlog.md) can take many minutes.
+- When late news frees 24,000 writes of 50 phones and the laptop then hangs for 12 seconds, they were custodied after 256 seconds, and a local sighting took over 2 minutes.
+  That was one run at a load of 100 to 220, and the cause has not been traced.
 - A held-back write that depends on another writer's is said to wait for all that that writer's held-back writes wait for, even its later ones.
 - Sealing and decoding still run on the replica's thread. Each step is one segment of at most 2 MB, or one reading of the log.
 - A keeper that drops its link is replaced, and its successor is sent the waiting writes.

@@ -3,13 +3,14 @@
 Status: open
 
 **How it showed.** Two hundred phones that all hear each other came back with 15,000 sightings. The laptop was wiped when it had half of them, and started again 20 seconds
-later. The writes were not all custodied 330 seconds after the return. Each process had about a fifth of a core, as a real phone might. Phones that list only the laptop were
+later. The writes were all custodied 246 seconds after the return, and every answer was right. An earlier build had not finished after 330. Each process had about a fifth of a core, as a real phone might. Phones that list only the laptop were
 custodied in 86 seconds.
 
 **Causes.** Each change of hubs sends the whole camp through [the queue for joining](../phones-that-return-together.md), which takes up to 75 seconds. Here the hub changes at least
 twice: to a keeper, and back to the laptop. A phone that is the hub of 200 is also slow. Two further causes were seen, and [have been worked on](../camps-under-a-backlog.md):
 that phone decoded its log for each round of members, and the laptop stepped down again while it was catching up.
 
-We also suspect the relay. A hub offers bundles to its keepers only every 10 seconds, and the relay steps in after 10. With between 1 and 4 MB of fresh writes, it then pauses the log.
+We also suspect the relay, and have [an untried patch](../attempts/relay-spares-the-log.md). The laptop was a keeper for 70 seconds before it was sent any of the log, and
+relayed writes go ahead of the log on a link. And a hub offers bundles to its keepers only every 10 seconds, and the relay steps in after 10. With between 1 and 4 MB of fresh writes, it then pauses the log.
 
 **Test.** None yet. The simulator charges nothing for computing.

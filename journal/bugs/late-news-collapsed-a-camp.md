@@ -21,6 +21,6 @@ The search for first positions opens each segment once, and not once for each wr
 
 Each row is one run on 32 cores with a load of 60 to 160, so the times say little. The last two are development builds.
 
-**Limits.** A write with no body is still placed again. [A later design](../camps-under-a-backlog.md) deals with the rest of a backlog.
+**Limits.** A write with no body is still placed again. [A later design](../camps-under-a-backlog.md) deals with more of a backlog. If the laptop also hangs just then, a local sighting can still take over 2 minutes.
 
 **Tests.** `late_news_that_frees_thousands_of_writes_costs_no_member_its_link` and `a_write_that_the_hub_holds_whole_keeps_its_position_when_it_is_handed_in_again`.
