@@ -269,8 +269,9 @@ impl Replica {
         }
         self.hub.add_member(id, Member { holds_data, room, free_mb, walker, ..Member::new(device, role) });
         self.send(id, ToMember::Remember(self.log.heads().of(device)));
-        // It would otherwise hand in again all that it has no position for.
-        for (write, _) in self.waiting.unplaced_from(device) {
+        // It would otherwise hand in again all that it has no position for. The latest go first, since an answer
+        // for one that it has already sent lets it send the next.
+        for (write, _) in Vec::from_iter(self.waiting.unplaced_from(device)).into_iter().rev() {
             self.links.send(&mut self.cx, id, ToMember::Taken(write, None));
         }
         if walker {
