@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use floodline_api::{Found, Reading, Status, Written};
+use floodline_api::{Found, Protection, Reading, Status, Written};
 use floodline_node::Invitation;
 use serde_json::Value;
 
@@ -87,6 +87,12 @@ impl Rehearsal {
         until("the south has dropped the stolen phone", || {
             Ok(!is_linked(&self.devices.status("south-desk")?, "stolen"))
         })?;
+
+        until("it has locked itself", || Ok(self.devices.status("stolen")?.protection == Some(Protection::Revoked)))?;
+        expect(self.finds("stolen", "Tomas Weber").is_err(), "it no longer shows what it had found")?;
+
+        println!("\nA thief's own program would not lock. To stand for one, the ruling is lifted on that phone alone.");
+        self.devices.run::<Value>("stolen", &["reinstate", "stolen", "--yes"])?;
 
         println!("\nThe family asks for the whole record, and the thief and the stranger try to write.");
         self.devices.run::<Reading>("south-desk", &["fetch", &record])?;
