@@ -62,6 +62,10 @@ They have almost none to spare. All that crosses the border of the largest distr
 Summaries took 4.7 MB of that, and bundles about 2. The 14,458 notes that must cross take about 440 bytes each with their proofs, or 6.4 MB if each crosses once. Three vehicles share that camp, and each takes its own copy of what comes in, so it is up to 12.8 MB.
 Summaries fill those passes until about hour 150, and the 10 MB that are left after that must also carry pushes and asks.
 
+So we ran the scenario for 576 hours, by repeating its last 240 hours of passes, with notes addressed to their creator's district. All 100 probes opened, and the last after 324 hours. But 503 of 5,549 sampled records were still not whole at three shelters,
+and `WholeAtThree` was the only clause broken. Lack of room does not fully explain that, and it was not traced. Two causes are likely. An addendum expires after ten days even if it has never had a turn, and what is then asked for costs several times as much.
+And six shelters are listed in a district whose addenda never reach them. Keeping an addendum until it has been passed on is the first thing to try.
+
 ## Receipts among linked shelters
 
 Every linked shelter soon has each light bundle, and signs a new receipt, which went to all the others. A shelter now withholds from other camps' shelters a receipt that adds only what is already settled (`gossip/redundancy.rs`).
