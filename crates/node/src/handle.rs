@@ -9,6 +9,7 @@ use floodline_fleet::{Claims, Enrolment, Fleet};
 use floodline_replica::{Replica, SearchAhead};
 use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
 
+use crate::admission::{Admission, Overloaded};
 use crate::field::Reachability;
 use crate::joining::{Code, Invitation, InviteError, OpenInvitation, Reception};
 use crate::last_heard::LastHeard;
@@ -23,6 +24,8 @@ pub enum Unavailable {
     Disk(#[from] DiskError),
     #[error("the device has stopped: start it again")]
     Stopped,
+    #[error("{}", crate::FolderError::Locked(floodline_api::Protection::Revoked))]
+    Revoked,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +59,8 @@ pub struct Handle {
     pub(crate) bell: Bell,
     pub(crate) time: SharedTime,
     pub(crate) enrolment: Arc<Enrolment>,
-    pub(crate) token: Arc<str>,
+    pub(crate) keyring: crate::Keyring,
+    pub(crate) access: crate::Access,
     pub(crate) reception: Arc<Reception>,
     pub(crate) last_heard: LastHeard,
     pub(crate) reachability: Reachability,
@@ -64,6 +68,7 @@ pub struct Handle {
     pub(crate) search_ahead: SearchAhead,
     /// One permit for each core that searches may use.
     pub(crate) cores: Arc<Semaphore>,
+    pub(crate) admission: Option<Arc<Admission>>,
 }
 
 impl Handle {
@@ -78,6 +83,9 @@ impl Handle {
         session: Option<Session>,
         number: Option<u64>,
     ) -> Result<Response, Unavailable> {
+        if request != Request::Status {
+            self.check_not_revoked()?;
+        }
         if let Request::Search(search) = &request
             && let Some(work) = self.search_ahead.work_for(search)
         {
@@ -87,10 +95,31 @@ impl Handle {
         let (answer, answered) = oneshot::channel();
         self.send(Errand::Request(Box::new(request), session, answer, number)).await?;
         let mut response = answered.await.unwrap_or(Err(Unavailable::Stopped))?;
-        if let Ok(Reply::Status(status)) = &mut response.result {
-            status.failed_links.extend(self.reachability.failed_links(tokio::time::Instant::now()));
+        match &mut response.result {
+            Ok(Reply::Status(status)) => {
+                status.failed_links.extend(self.reachability.failed_links(tokio::time::Instant::now()));
+                status.protection = self.keyring.protection().filter(|_| number.is_none());
+            }
+            Ok(Reply::Overview(overview)) if number.is_none() => {
+                let known = self.devices().await?.into_iter().filter(|known| known.is_unprotected);
+                overview.unprotected = known.map(|known| known.enrolled.name).collect();
+            }
+            _ => {}
         }
         Ok(response)
+    }
+
+    fn check_not_revoked(&self) -> Result<(), Unavailable> {
+        if self.keyring.is_revoked() { Err(Unavailable::Revoked) } else { Ok(()) }
+    }
+
+    /// Does `work` for a visitor, such as making a page, when its turn comes. An overloaded shelter refuses it after a
+    /// second, without beginning it. Writes must not go through this. It needs a tokio runtime.
+    pub async fn in_turn<T>(&self, work: impl Future<Output = T>) -> Result<T, Overloaded> {
+        match &self.admission {
+            Some(admission) => admission.run(work).await,
+            None => Ok(work.await),
+        }
     }
 
     /// A subscriber that falls behind is told that it has lagged, which it should take as [`Event::News`].
@@ -109,6 +138,7 @@ impl Handle {
         &self,
         work: impl FnOnce(&mut DeskRows) -> T + Send + 'static,
     ) -> Result<T, Unavailable> {
+        self.check_not_revoked()?;
         self.with_replica(|replica| work(&mut DeskRows(replica.disk()))).await
     }
 
@@ -168,7 +198,12 @@ impl Handle {
 
     /// Whether this is the token in the data folder. The time taken says nothing of how near it was.
     pub fn is_token(&self, candidate: &str) -> bool {
-        blake3::hash(candidate.as_bytes()) == blake3::hash(self.token.as_bytes())
+        self.access.is_own(candidate)
+    }
+
+    /// For pages that check a request's token against its scope.
+    pub fn access(&self) -> &crate::Access {
+        &self.access
     }
 
     /// Completes when the device has stopped, whether it was asked to or not.

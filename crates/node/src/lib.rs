@@ -5,6 +5,7 @@
 //! waiting, sync once, and act. The other does the waiting on sockets. Clients reach the first through a
 //! [`Handle`], as the HTTP API does, and other devices reach it through its [`Surroundings`].
 
+mod admission;
 mod changes;
 mod config;
 mod desk_backup;
@@ -20,15 +21,20 @@ mod handle;
 mod http;
 mod joining;
 mod key_files;
+mod keyring;
 mod known_devices;
 mod last_heard;
 mod node;
 mod recovery;
+mod revocation;
 pub mod stamped;
 mod surroundings;
 mod time;
+mod tokens;
+mod turns;
 mod unsaved;
 
+pub use admission::Overloaded;
 pub use changes::{Change, Changes};
 pub use config::{Config, ThinLink};
 pub use desk_backup::DeskBackup;
@@ -38,14 +44,17 @@ pub use floodline_replica::{
     WIRE_VERSION, unload_in_rounds,
 };
 pub use floodline_store::Syncing;
+pub use floodline_vault::{Credential, FolderKey, Vault};
 pub use folder::{Addresses, Folder, FolderError, store_key};
 pub use handle::{Event, Handle, Unavailable};
-pub use http::{bearer_token, openapi};
+pub use http::{Access, Denied, bearer_token, openapi, require_token, serve_connections};
 pub use joining::{Code, Invitation, InviteError, JoinError, OpenInvitation, join, rejoin};
-pub use key_files::{read_fleet, write_fleet};
+pub use key_files::FleetFile;
+pub use keyring::Keyring;
 pub use known_devices::{DeviceFilter, KnownDevice};
 pub use node::{Node, Setup, StartError};
-pub use surroundings::{Bell, Surroundings};
+pub use surroundings::{Bell, Pulse, Surroundings};
+pub use tokens::{TokenError, Tokens};
 
 /// Fresh randomness from the operating system.
 pub fn random<const N: usize>() -> [u8; N] {

@@ -32,6 +32,9 @@ const DIRECT_FIRST: Millis = Millis(500);
 const FIRST_WORD_WITHIN: Millis = Millis::seconds(8);
 /// Vehicles that meet have this long to link to the first of them, and to say so in their beacons.
 const VEHICLES_LINK_WITHIN: Millis = Millis::seconds(10);
+/// A device seals a longer backlog than this before it brings it to a hub. A segment and its bundles take less than half
+/// the bytes of loose entries, and two signatures stand for all of theirs.
+const WORTH_SEALING: usize = 16;
 /// So that a beacon fits in a small datagram.
 const MAX_LINKED: usize = 16;
 
@@ -101,7 +104,9 @@ pub(crate) fn reconsider(cx: &mut Context) {
 impl Replica {
     fn beacon(&self) -> Beacon {
         let (device, role, camp) = (self.me.device, self.me.role, self.me.camp);
-        let fit = role.is_vehicle() || !(self.is_full() || self.past.is_lagging(self.log.vector(), self.cx.now));
+        let has_lagged_since = |time| self.past.is_lagging(self.log.vector(), time);
+        let is_lagging = has_lagged_since(self.cx.now) && has_lagged_since(self.cx.now - self.hub.time_to_hand_over());
+        let fit = role.is_vehicle() || !(self.is_full() || is_lagging);
         let is_centre =
             |link: &Link| link.address.is_none() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
         let attended = if role.is_vehicle() { self.links.values().any(is_centre) } else { self.hub.has_members() };
@@ -145,6 +150,9 @@ impl Replica {
             Duty::Searching { until } => self.join_or_claim(until),
             Duty::Member { link, .. } => self.watch_hub(link),
             Duty::Hub | Duty::Carrier => {}
+        }
+        if self.past.is_lagging(self.log.vector(), self.cx.now) && self.duty == Duty::Hub && self.beacon().fit {
+            self.cx.timers.set(Timer::Duty, self.cx.now + Millis::seconds(1));
         }
         self.hearing.announce_membership(&mut self.cx, &self.membership, self.duty, &self.links);
         self.repeating.review(
@@ -299,6 +307,11 @@ impl Replica {
 
     /// A hub that was dialled has proved who it is, so this device becomes its member, if it still would.
     pub(crate) fn join(&mut self, id: LinkId, address: Address) -> Result<(), Fault> {
+        let mut own = self.log.vector().clone();
+        own.retain(|stream, _| stream.0.device == self.me.device);
+        if self.log.loose_spans().filter(|span| own.has(*span)).nth(WORTH_SEALING).is_some() {
+            self.seal(&own);
+        }
         match self.duty {
             Duty::Member { link, .. } if link == id => return Ok(()),
             _ if !self.better_hubs().iter().any(|&(better, ..)| better == address) => return Err(Fault::OutOfTurn),
@@ -378,6 +391,8 @@ impl Replica {
         let when = |heard: &Neighbour| {
             let is_rival = !is_vehicle && own.camp.is_some() && heard.beacon.camp == own.camp;
             let wait = match heard.beacon.hops {
+                // It is probably trying to join, and a link between hubs would be sent the whole log.
+                _ if is_rival && self.hub.is_crowded() => self.cx.now - heard.since + STEP_DOWN_WITHIN,
                 _ if is_rival => STEP_DOWN_WITHIN + crowd_clears_in,
                 0 => Millis(0),
                 _ => DIRECT_FIRST,
