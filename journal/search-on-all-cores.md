@@ -19,6 +19,14 @@ disk, made a second shortlist to have room for them, and made a third by sound. 
 
 The first four were made and timed together, so their separate gains are not known.
 
+| CPU at 2 million records, one run each on a very busy computer | old, a release build | new, a development build |
+| --- | --- | --- |
+| Search | 23.8 ms | 14.1 ms, of which 2.3 on the replica's thread |
+| Find page | 69.4 ms | 22.8 ms |
+| A person's page | 66.3 ms | 38.6 ms |
+
+The index alone, in release builds, was built and asked 1,000 queries in 32.3 s of CPU before, and 18.6 s after.
+
 ## Answers, old and new
 
 `examples/answers.rs` prints every answer, and was built at both commits. The sets are the eleven of `tools/name-sets.py`, and 50,000 and 2 million of
@@ -59,5 +67,7 @@ The next steps would be a mask of the blocks that have each word, parts that are
 
 A shelter with open reports spends its time in two `Linker`s, one for pushes and one for the desk, and in the desk's second looks, which are whole searches.
 A linker of 3,000 reports forgot its spellings after every 3,000 words. It now keeps 20,000. Matching 20,000 people fell from 6.1 to 4.3 s of CPU in one run of each, with the same matches.
+A whole shelter with 3,000 reports took in 20,000 people in 14.6 s of CPU before the redesign of search (a release build), and 14.6 s after it (a development build, without
+the larger memory of spellings). So no gain is shown, and the target is 6 s. Those runs seem to have ended before the second looks, which an earlier run of 44 s probably included. 78% was on the replica's thread.
 The two were not made one. The push matcher compares names alone and runs in the simulator, and the desk's weighs ages and places.
 Second looks can go only when a linker finds all that a search does.

@@ -17,6 +17,19 @@ format is unchanged. They are also dropped when the disk has no room to spare, a
 The desk notes the length of the log once it has stood still for 3 s and every change has been looked at. A start that finds the same length reads only the records
 with unread notices. After any other start it reads every record in the background, as before. A cursor into the log would spare that too, but a client cannot ask for the changes since one.
 
+## Figures
+
+One run each at 2 million records, on a very busy computer. The old program is a release build, and the new a development build.
+
+| | old | new |
+| --- | --- | --- |
+| CPU until a list answers, with every page asked for at once | 62 s | 6 s |
+| The same in wall time | 128 s | 11 s |
+| CPU until it is idle, with no page asked for | 112 s | 57 s |
+| The data folder | 574 MB | 674 MB, encrypted |
+
+The first gain is the catalogue's. The two parts' shares of the third were not measured apart.
+
 ## Not done
 
 The totals are still counted after each start, from the first visit to their page, and the coders' models are still learnt again.
