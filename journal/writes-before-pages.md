@@ -20,3 +20,15 @@ Nobody is refused while 32 or fewer wait, which is more than a camp's own browse
 
 The forms for a report and a sighting, signing in, and the page that confirms a write are not queued. Phones queue nothing, since their pages wait for the hub.
 Searches that phones send to their hub over links are still made on its replica's thread.
+
+## Figures
+
+These are single runs of a development build at 2 million records, with the folder in memory, on a computer with four to five times as many runnable threads as cores. The shelter got under one core.
+
+| clients | a write's p50, p99 | the pages' p99, with refusals |
+| --- | --- | --- |
+| 16 | 27, 80 ms | 0.7 s |
+| 160 | 40, 107 ms | 2.4 s |
+| 800 | 53, 476 ms | 4.8 s, in a separate run |
+
+The target for a write's p99 is 50 ms. It has not been measured on an idle computer, or beside an import.
