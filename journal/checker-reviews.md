@@ -842,3 +842,13 @@ This review is model-made, by reading. No test has gone, and the judge and the s
 | The test of prepared searches in `crates/names/src/index.rs` adds 600 strangers in place of 200 | AS STRICT. It still has one case on each side of the threshold, which has moved, and its counts are exact |
 | The catalogue's test shelter saves its rows at each fold, and `Secrets` can look for a folder's key too | STRICTER |
 | Tests and helpers that follow new signatures | AS STRICT |
+
+## A twenty-sixth review: a headquarters, tokens and feeds
+
+This review is model-made, by reading. No test has gone, and no story has lost a line. The work on tokens, feeds and alarms changed no existing test.
+
+| change | verdict |
+| --- | --- |
+| The judge does not count a headquarters among the shelters that make a write lasting (`is_home`) | AS STRICT in a fleet that has none, since every changed expression then has its old value. With one, a lasting mark needs three other shelters, and the loss of the headquarters excuses nothing |
+| `homes_due` takes `max(1).min(reachable)` in place of `clamp(1, reachable)` | AS STRICT. The two differ only where a group's sole shelter is a headquarters, and the old one would panic |
+| Hostile worlds can have a headquarters | STRICTER. It is off by default, and draws nothing then, so each seed keeps its world. A first draft left out worlds with few shelters, to avoid the judge's older rule, and they are back |
