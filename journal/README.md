@@ -6,6 +6,7 @@ Single bugs are in [bugs/](bugs/README.md).
 Entries use the words and the file names of their time. The code now says *segment* for slice, *bundle* for parcel, *cache* for pocket, *lease* for loan, *position* for place, *membership* for roll and *gossip state* for board.
 
 - [A handheld's memory, and how far back it remembers names](a-handhelds-memory.md)
+- [A hub's health](a-hubs-health.md)
 - [Notes on other districts' records](addenda.md)
 - [The baseline](baseline.md)
 - [What an idle handheld hears](battery.md)
@@ -28,6 +29,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [The bytes of an edition](edition-coding.md)
 - [Districts and editions](editions.md)
 - [An edit to a record of which the device has no copy](edits-with-no-copy.md)
+- [Encryption at rest](encryption-at-rest.md)
 - [Streams that have ended](ended-streams.md)
 - [Enrolling volunteers far from the coordinator](enrolment.md)
 - [Passes on fast radios](fast-radios.md)
@@ -35,6 +37,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Fixing in place](fixing-in-place.md)
 - [Flash wear](flash-wear.md)
 - [In what order summaries flood](flood-order.md)
+- [Following a shelter: the feeds, and tokens with scopes](following-a-shelter.md)
 - [Forgetting old writers and old receipts](forgetting.md)
 - [Draining a camp that has filled](full-camps.md)
 - [What belongs on a full pass](full-passes.md)
@@ -73,6 +76,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Rolling out to a camp](roll-out.md)
 - [Where bodies go, and whether the score earns its place](routing-bodies.md)
 - [Search on all cores](search-on-all-cores.md)
+- [Searching from outside](searching-from-outside.md)
 - [The first and last bytes of a pass](short-contacts.md)
 - [Simulating a province](simulating-a-province.md)
 - [Small and full phones at a border](small-devices-at-borders.md)
