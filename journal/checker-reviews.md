@@ -799,7 +799,9 @@ The question for each row of [that table](../docs/known-issues.md#limits-of-the-
 | Edits in turn that are shown as a dispute | A limit. Stored edits of earlier releases do not say what their writers had read, and neither does a partial `seen` |
 | The six rows in [the threat model](../docs/threat-model.md#limits-of-the-model) | Limits of the chosen authority and of finite room. A rule that two shelters must agree on a revocation would lift the first, at the cost of a lone shelter's power to revoke |
 
-## A twenty-fourth review: cores take the place of editions
+## A twenty-fourth review: the attempt to replace editions with cores
+
+Cores were not kept, so the tests of editions that are named below are all still in the suite. The verdicts apply to the attempt's patch.
 
 This review is model-made, by reading. No story changed, the judge is unchanged, and each seed draws the same world as before. The judge treats a core as it treated an edition: as no copy.
 
@@ -831,6 +833,11 @@ The model plays 20,000 worlds again, and still leaves out replays to caches and 
 | `a_level_follows_the_road_and_does_not_flap_at_a_threshold` and `devices_that_one_key_enrols_later_have_different_witness_tags` | None | Their code has gone, and neither held a promise |
 | `a_border_carrier_may_drop_editions_without_receipts_and_a_home_truck_may_not_drop_segments`, `a_camp_that_a_map_moves_exports_the_texts_that_it_had_published`, `a_carried_write_that_an_edition_shows_is_placed_again_only_if_its_camp_stays_silent`, `a_drive_gives_the_texts_of_segments_for_which_an_edition_stood`, `a_handover_gives_the_segments_for_which_an_edition_stood`, `a_hub_from_another_district_serves_members_that_have_its_old_segments_only_as_editions`, `a_record_from_an_edition_has_no_digest_and_opens_by_its_writers_proof`, `a_repaired_shelter_takes_its_editions_back`, `a_restored_laptop_waits_for_the_editions_that_its_camp_has_had`, `a_wiped_laptop_catches_up_from_the_editions_of_what_it_had_pledged`, `an_edition_of_bulky_summaries_is_no_larger_than_a_full_segment`, `another_districts_edition_goes_ahead_of_older_segments`, `editions_keep_their_ordering_rules`, `real_devices_take_in_every_edition_across_restarts_and_the_shelter_finds_the_names` and `with_districts_its_sighting_crosses_the_border_in_an_edition_and_is_opened_there` | The same tests, renamed for cores | AS STRICT, for cores. Stored editions, which stay valid, now have three tests, and none of them repairs or wipes a device |
 
+### On real processes
+
+With cores, `tools/promise-check` held in the scenes `publisher` (seed 7102) and `stranded` (seed 7103). So did the upgrade of a divided fleet that had stored editions, with a wipe and a restore from a drive after it.
+One answer was wrong. Once a town and its border truck are revoked, the genuine reports that they vouched for are flagged everywhere, even at the shelter that wrote them, and their places leave the kiosks. A next attempt should not flag an update whose signed segment the log has.
+
 ## A twenty-fifth review: locks, addenda, backlogs and search
 
 This review is model-made, by reading. No test has gone, and the judge and the stories have lost no line.
@@ -843,12 +850,28 @@ This review is model-made, by reading. No test has gone, and the judge and the s
 | The catalogue's test shelter saves its rows at each fold, and `Secrets` can look for a folder's key too | STRICTER |
 | Tests and helpers that follow new signatures | AS STRICT |
 
-## A twenty-sixth review: a headquarters, tokens and feeds
+## A twenty-sixth review: tokens, feeds, the rehearsal, and the attempt at a headquarters
 
-This review is model-made, by reading. No test has gone, and no story has lost a line. The work on tokens, feeds and alarms changed no existing test.
+This review is model-made, by reading. No test has gone. The work on tokens, feeds and alarms changed no existing test. The headquarters was not kept, so the last three rows apply to its patch.
 
 | change | verdict |
 | --- | --- |
+| The field rehearsal waits for its stolen phone to lock, and then lifts the ruling on that phone alone (`e598f9e1`) | STRICTER. The phone must lock. Its peers still hold the ruling, it still writes, and `judge_outsiders` is unchanged |
+| `full-hub-reads-one-edition-a-day`, `large-full-hub-hardly-relays` and `relay-fills-with-home-segments` must pass | STRICTER. Their steps are those of the open stories |
 | The judge does not count a headquarters among the shelters that make a write lasting (`is_home`) | AS STRICT in a fleet that has none, since every changed expression then has its old value. With one, a lasting mark needs three other shelters, and the loss of the headquarters excuses nothing |
 | `homes_due` takes `max(1).min(reachable)` in place of `clamp(1, reachable)` | AS STRICT. The two differ only where a group's sole shelter is a headquarters, and the old one would panic |
 | Hostile worlds can have a headquarters | STRICTER. It is off by default, and draws nothing then, so each seed keeps its world. A first draft left out worlds with few shelters, to avoid the judge's older rule, and they are back |
+
+### What was run beside the last four reviews
+
+All of it ran on real processes, built with the dev profile, on a machine with three to five times as much work as cores.
+
+| what | result |
+| --- | --- |
+| `tools/promise-check short`, seed 7101, on the code of `917c78de` | Every check held, over 709 writes. It was not run again on the later merges |
+| A kill or `EIO` at the calls of a folder's first start with encryption (164 runs), that start on a full drive, and a lost block in an old store | Nothing more was lost than with the earlier program, and nothing stayed in clear |
+| A key file of the earlier release beside a sealed `fleet` file | The device would not start, and `enrol` could bring that about. It is fixed, and `crates/cli/tests/cli/mixed_folders.rs` has the tests |
+| Faults during `protect`, a protected laptop's repair and restore, and the undoing of a stolen shelter's rulings | Each held |
+| Narrow tokens and the outside page, against a mark and a revoked shelter | No record was shown |
+| A follower of `/v1/changes`, through kills, a rollback and a wipe | It skipped nothing. It kept one value whose only copy went with the rollback, and `rewound` said that updates were missing |
+| 424 of the 567 quick outside cases that held at `c3f2551`, on several builds | No regression was confirmed. Six need older programs, and `admin-restored-shelter-gives-a-number-twice` ran out of time twice. Four failed once at `5e421c69` under peak load, and then held with `818a355c` and with a later build: `security-flood-takes-the-pass`, `api-sent-out-search-is-crowded-out`, `api-search-is-never-sent-out` and `client-search-misses-the-camps-own-report`. The groups `core`, `known`, `load`, `record`, `net`, `link`, `radio`, `size`, `grow` and `stress` were not run |
