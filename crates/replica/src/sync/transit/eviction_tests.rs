@@ -1,6 +1,6 @@
 //! Copies in transit, held to the promise that nothing is evicted before it is custodied elsewhere.
 
-use floodline_fleet::{Applicant, Authority, Enrolment};
+use floodline_fleet::{Applicant, Authority, DistrictMap, Enrolment};
 use floodline_record::{Timestamp, Writer};
 
 use super::*;
@@ -31,11 +31,26 @@ const SHELTERS: [usize; 3] = [2, 3, 4];
 
 impl Carrier {
     fn among(shelters: usize) -> Self {
+        Self::in_districts(shelters, &[])
+    }
+
+    /// Only in a fleet of several districts does a carrier keep an uncustodied segment in memory.
+    fn on_a_border() -> Self {
+        Self::in_districts(3, &["hills", "coast"])
+    }
+
+    fn in_districts(shelters: usize, districts: &[&str]) -> Self {
         let roles = [Role::Drone, Role::Handheld].into_iter().chain(vec![Role::Shelter; shelters]);
-        let fleet = Authority::found("valley", Timestamp(0), [255; 32]).enrol(roles.zip(0_u8..).map(|(role, n)| {
+        let mut authority = Authority::found("valley", Timestamp(0), [255; 32]);
+        let mut fleet = authority.enrol(roles.zip(0_u8..).map(|(role, n)| {
             let camp = (!role.is_vehicle()).then(|| format!("camp-{n}"));
             Applicant { name: format!("device-{n}"), role, camp, seed: [n; 32] }
         }));
+        if !districts.is_empty() {
+            let mut map = DistrictMap::default();
+            districts.iter().for_each(|name| _ = map.find_or_add(name).unwrap());
+            authority.issue_map_to(map, &mut fleet);
+        }
         let membership = Membership::new(&fleet[0], Checks::default());
         Self {
             transit: Transit::default(),
@@ -171,7 +186,7 @@ fn a_bundle_that_takes_all_the_room_does_not_keep_out_a_segment() {
 
 #[test]
 fn a_segment_in_memory_stays_until_three_other_devices_have_it() {
-    let mut carrier = Carrier::among(3);
+    let mut carrier = Carrier::on_a_border();
     carrier.transit.allow_in_memory(100);
     assert!(carrier.offer_segment(body_range(1).span) && carrier.offer_segment(body_range(2).span));
     assert!(!carrier.offer_segment(body_range(3).span));
@@ -224,11 +239,19 @@ fn limit_bundles_that_no_peer_ever_accepts_make_way_for_others() {
 #[test]
 #[should_panic(expected = "it was only in memory")]
 fn known_bug_a_segment_that_is_larger_than_the_disks_room_outlasts_a_restart() {
-    let mut carrier = Carrier::among(3);
+    let mut carrier = Carrier::on_a_border();
     carrier.transit.allow_in_memory(1000);
     let (span, source, logged) = (body_range(1).span, carrier.id(PHONE), VersionVector::default());
     let elsewhere = Elsewhere::new(carrier.id(0), &carrier.membership, &carrier.gossip, &logged);
     assert!(carrier.transit.put_segment(&mut carrier.cx, (span, &[0xff; 500]), source, &elsewhere, ROOM));
     carrier.review();
     assert!(carrier.transit.segment(&*carrier.cx.disk, span).is_some(), "it was only in memory");
+}
+
+#[test]
+fn in_one_district_only_a_custodied_segment_is_kept_in_memory() {
+    let mut carrier = Carrier::among(3);
+    carrier.transit.allow_in_memory(1000);
+    assert!(carrier.offer_segment(body_range(1).span));
+    assert!(!carrier.offer_segment(body_range(2).span), "a restart would drop it before it is custodied");
 }

@@ -389,8 +389,8 @@ impl Transit {
             self.put(&mut *cx.disk, key, bytes, cx.now);
             self.set_retention(key, retention);
         }
-        // A restart would drop a pinned copy in memory, so only a carrier that news has no way round takes one.
-        let may_be_in_memory = retention != Retention::Pinned || elsewhere.may_be_the_only_road();
+        // A restart would drop a pinned copy in memory. Only a border, which news has no other way round, is worth that.
+        let may_be_in_memory = retention != Retention::Pinned || elsewhere.membership.is_divided();
         self.rows.contains_key(&key) || (may_be_in_memory && self.put_in_memory(span, bytes, retention, cx.now))
     }
 

@@ -67,11 +67,6 @@ impl<'a> Elsewhere<'a> {
         Self { me, membership, gossip, logged, anchors: OnceCell::new() }
     }
 
-    /// Whether this carrier is a vehicle, or a phone that may stand on a border between districts.
-    pub(super) fn may_be_the_only_road(&self) -> bool {
-        self.membership.is_divided() || self.membership.get(self.me).is_some_and(|me| me.role.is_vehicle())
-    }
-
     pub fn retention_of_bundle(&self, body_range: BodyRange) -> Retention {
         Retention::of(self.release_bodies(Key::Bundle(body_range), body_range, None))
     }
