@@ -875,3 +875,12 @@ All of it ran on real processes, built with the dev profile, on a machine with t
 | Narrow tokens and the outside page, against a mark and a revoked shelter | No record was shown |
 | A follower of `/v1/changes`, through kills, a rollback and a wipe | It skipped nothing. It kept one value whose only copy went with the rollback, and `rewound` said that updates were missing |
 | 424 of the 567 quick outside cases that held at `c3f2551`, on several builds | No regression was confirmed. Six need older programs, and `admin-restored-shelter-gives-a-number-twice` ran out of time twice. Four failed once at `5e421c69` under peak load, and then held with `818a355c` and with a later build: `security-flood-takes-the-pass`, `api-sent-out-search-is-crowded-out`, `api-search-is-never-sent-out` and `client-search-misses-the-camps-own-report`. The groups `core`, `known`, `load`, `record`, `net`, `link`, `radio`, `size`, `grow` and `stress` were not run |
+
+## A twenty-seventh review: segments in memory, and held-back writes
+
+This review is model-made, by reading only.
+
+| change | verdict | to make it good |
+| --- | --- | --- |
+| `a_held_back_write_crosses_each_link_once_though_every_member_joins_again` bounds the bytes of each earlier holder, and no longer those of the whole camp (`8c0648a7`) | **WEAKER** than its first form in `918e07c2`, and the commit gives no reason. The old bound would also refuse a first copy for a newly chosen keeper, which the test's name allows. But other devices now have no bound at all, and nothing demands that there is a holder. It did still catch a backlog that crossed twice, which `aa5fb039` fixed with no change to the test | Demand three holders, and bound every other device to one copy |
+| `a_segment_in_memory_stays_until_three_other_devices_have_it` and `known_bug_a_segment_that_is_larger_than_the_disks_room_outlasts_a_restart` use a fleet of two districts (`26c636c8`) | AS STRICT. Their steps and assertions are the same, in the only kind of fleet that still keeps such a segment in memory. The failing world was met by a change to the program, and the new `in_one_district_only_a_custodied_segment_is_kept_in_memory` holds the other kind | Nothing in the tests. With districts, a restart still drops an uncustodied copy in memory. In one district, such a segment now waits at a carrier that has no room for it |
