@@ -80,3 +80,5 @@ What to try next, in this order:
 1. Prime the coder, so that a core coded alone is about as small as a delta. Phones at borders gain most.
 2. Send cores first at home too, and the writers' signatures after the summaries. Whole segments take about 18 bytes an update alone.
 3. Make fewer segments. A writer's past or the size ends 22% of them, and a third of all cores are tiny.
+
+With cores, revoking a town and its border truck flags genuine reports, even at the shelter that wrote them. [A further patch](cores-flag-genuine-reports.patch) has a test of that, which is expected to fail.

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-933 are fixed and 52 are open. A fix has been tried for 30 of the open ones, which are marked "tried" or "partly fixed".
+934 are fixed and 52 are open. A fix has been tried for 30 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -49,7 +49,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
 - [A stream of editions can be used again after two lost disks](stream-is-used-again-after-two-lost-disks.md) (tried)
 - [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
-- [Asks for notes from afar kept texts in their camps](texts-stay-put-in-an-untidy-province.md) (partly fixed)
+- [Where roads miss the publishers, many texts stay in their camp](texts-stay-put-in-an-untidy-province.md) (tried)
 - [A title in a list of one or two columns becomes a person](title-in-a-narrow-list.md) (partly fixed)
 - [An edit that a phone never showed can make a record that it just read unavailable](unshown-edit-ends-a-recent-lease.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
@@ -1000,6 +1000,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A phone lost its copy of its own text when the write reached the hub by a vehicle](write-overtakes-its-watch.md)
 - [A phone's earlier write stayed on one disk though it had company](write-stays-on-one-disk-in-company.md)
 - [A write could travel without its writer's certificate](write-travels-without-its-certificate.md)
+- [A small phone that was its own hub was never told that its writes were lasting](writer-in-a-short-district-is-never-told-lasting.md)
 - [Writes that are whole on three disks stay saved](writes-on-three-disks-stay-saved.md)
 - [Writing a stranded write again swallowed hand-outs, and made old news the latest](written-again-changes-its-meaning.md)
 - [An amount that was written again counted twice when the original turned up](written-again-counts-twice.md)
