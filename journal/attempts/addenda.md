@@ -2,7 +2,7 @@
 
 [The patch](addenda.patch) is the whole change, with its tests and docs. It was taken out because two tests fail with it, and pass without it:
 
-- `worlds_that_once_stalled_behind_a_small_phone_or_a_lost_bundle_heal`: in world 135, a phone still calls a lasting write custodied. That has not been traced. [World 23 had the same symptom](../bugs/writer-in-a-short-district-is-never-told-lasting.md), and is fixed.
+- `worlds_that_once_stalled_behind_a_small_phone_or_a_lost_bundle_heal`: in world 135, a phone still calls a lasting write custodied. That has not been traced. [World 23 had the same symptom](../bugs/writer-in-a-short-district-is-never-told-lasting.md). The patch mends that in a way that fails a unit test.
 - `what_a_handheld_keeps_about_the_fleet_levels_off`: a phone's bookkeeping grows by 8,257 bytes, where 7,037 are allowed. About half of that growth is in receipts, and a third in the cache's cut, the log's floor and folded writers. Without the patch the growth was about 5,800, so the cure is to stop those rows growing.
 
 The patch also changes the set-up of `shelters_complete_a_record_of_which_they_have_no_note`, which nobody has reviewed.

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-934 are fixed and 52 are open. A fix has been tried for 30 of the open ones, which are marked "tried" or "partly fixed".
+933 are fixed and 53 are open. A fix has been tried for 31 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -56,6 +56,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A write stays on a truck once damage has taken its signature and the segment before it](whole-write-stays-on-a-damaged-truck.md) (partly fixed)
 - [A search costs more the wider the roster that it hits](wide-roster-slows-its-searches.md)
 - [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md) (tried)
+- [A small phone that is its own hub is never told that its writes are lasting](writer-in-a-short-district-is-never-told-lasting.md) (tried)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (partly fixed)
 
 ## Limits of the model
@@ -1000,7 +1001,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A phone lost its copy of its own text when the write reached the hub by a vehicle](write-overtakes-its-watch.md)
 - [A phone's earlier write stayed on one disk though it had company](write-stays-on-one-disk-in-company.md)
 - [A write could travel without its writer's certificate](write-travels-without-its-certificate.md)
-- [A small phone that was its own hub was never told that its writes were lasting](writer-in-a-short-district-is-never-told-lasting.md)
 - [Writes that are whole on three disks stay saved](writes-on-three-disks-stay-saved.md)
 - [Writing a stranded write again swallowed hand-outs, and made old news the latest](written-again-changes-its-meaning.md)
 - [An amount that was written again counted twice when the original turned up](written-again-counts-twice.md)

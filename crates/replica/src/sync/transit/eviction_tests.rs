@@ -41,17 +41,16 @@ impl Carrier {
 
     fn in_districts(shelters: usize, districts: &[&str]) -> Self {
         let roles = [Role::Drone, Role::Handheld].into_iter().chain(vec![Role::Shelter; shelters]);
-        let mut authority = Authority::found("valley", Timestamp(0), [255; 32]);
-        let mut fleet = authority.enrol(roles.zip(0_u8..).map(|(role, n)| {
+        let fleet = Authority::found("valley", Timestamp(0), [255; 32]).enrol(roles.zip(0_u8..).map(|(role, n)| {
             let camp = (!role.is_vehicle()).then(|| format!("camp-{n}"));
             Applicant { name: format!("device-{n}"), role, camp, seed: [n; 32] }
         }));
+        let mut membership = Membership::new(&fleet[0], Checks::default());
         if !districts.is_empty() {
             let mut map = DistrictMap::default();
             districts.iter().for_each(|name| _ = map.find_or_add(name).unwrap());
-            authority.issue_map_to(map, &mut fleet);
+            membership.map = Some(map.into());
         }
-        let membership = Membership::new(&fleet[0], Checks::default());
         Self {
             transit: Transit::default(),
             cx: Context::in_memory(),
