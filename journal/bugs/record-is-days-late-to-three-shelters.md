@@ -4,6 +4,6 @@ Status: open, not reproduced
 
 **How it showed.** In one run of CI at `f554f132`, on a busy machine, the scene `short` of `tools/promise-check` found one record short of three shelters after 2, 19 and 99 hours of tours. It was whole after 324 hours, which is the last survey, so the run passed and its record was removed.
 
-**Cause.** It is unknown. Six more runs of that program passed. The times fit a text that failed to spread within its district: a shelter asks for such a text only after 120 hours (`SPREADS_WITHIN`). That is from reading the code.
+**Cause.** It is unknown. Six more runs of that program passed. The times fit a text that failed to spread within its district: a shelter asked for such a text only after 120 hours. That is from reading the code. The wait is now 48 hours in every fleet (`ASK_AFTER`), and texts from other districts [come unasked](../addenda.md). The scene has not been run since.
 
 **Test.** There is only that scene, and no expected failure.

@@ -7,7 +7,7 @@ Status: fixed
 **Cause.** The bound on one notice of asks was also the bound on what a device remembered. A fetch lapsed 14 days after it was first made, whether or not it had been repeated, or had ever left the camp.
 
 **Fix.** `FetchLedger` queues the fetches that do not fit, and times each fetch and inquiry by a clock that stops after a day without contact. A repeat starts the time again.
-Status lists the fetches that are given up as `unanswered_fetches`. Only the hub lists them, and the desk does not show the list. A sent-out search that no shelter answers still lapses with no message.
+Status lists the fetches that are given up as `unanswered_fetches`. Only the hub lists them, and the desk does not show the list. It lists the names of sent-out searches that no shelter has answered as `unanswered_searches`.
 
 **Cost.** One more row, of about 20 bytes for each request that is out. Speed was not measured.
 

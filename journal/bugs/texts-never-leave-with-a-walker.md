@@ -21,7 +21,10 @@ Where vehicles come, it does the same for bundles that are 48 hours old. A phone
 | With both | 0, and `check` passes | 0 |
 
 The slowest text then took 89.5 hours to leave. The first version had members offer again at every visit, even when the hub would decline the same bundles. `what_a_handheld_keeps_about_the_fleet_levels_off` failed with it,
-whether or not the hub took any backlog, so members are now invited only for bundles that were waiting for a visit. The table was measured before that change. The full size, and seed 3, have not been run since the fix.
+whether or not the hub took any backlog, so members are now invited only for bundles that were waiting for a visit. The table was measured before that change.
+
+At full size, at `03a4d223`, seed 1 has all 40,933 texts out of their camp (the last after 69.9 hours) and at three shelters (82.9 hours), and all 300 probes opened.
+`check` there breaks only `About`, once: a phone showed its own sighting, and five seconds later called its subject unavailable. That was not traced.
 
 **What is left.** A hub needs 28% of its disk free, and up to 10% more for its log's share. In a camp whose every phone is full of its own writes and of second copies, no hub has that, and the texts stay.
 Members could link to a walker as they do to a vehicle, or the hub could pass bundles through memory. Neither has been tried.

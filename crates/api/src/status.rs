@@ -57,6 +57,9 @@ pub struct Status {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub unanswered_fetches: Vec<RecordId>,
+    /// The latest names that it has stopped sending out, though no shelter has answered. A hub lists those of its whole camp.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unanswered_searches: Vec<String>,
     /// At a shelter: the devices that it has found to have signed two histories. Shelters may differ on what they wrote.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub forks: Vec<Fork>,

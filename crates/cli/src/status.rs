@@ -118,7 +118,8 @@ fn fetches(status: &Status) -> String {
     let line = |record| {
         format!("no device has answered the fetch of {record}: its text may be lost. Fetch it again to go on asking\n")
     };
-    status.unanswered_fetches.iter().map(line).collect()
+    let search = |name| format!("no shelter has answered the search for {name:?}. Send it out again to go on asking\n");
+    status.unanswered_fetches.iter().map(line).chain(status.unanswered_searches.iter().map(search)).collect()
 }
 
 fn shared_numbers(status: &Status) -> String {

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bundle::Bundle;
 use super::unpacked::Unpacked;
+use crate::arrivals::Arrivals;
 use crate::holdings::{BodyRange, Holdings, Lane};
 use crate::release::{Grounds, Release, permit};
 
@@ -117,6 +118,7 @@ pub struct BodyStore {
     held: Holdings,
     /// Streams of which more is held than when `take_grown` was last called.
     grown: BTreeSet<Stream>,
+    pub arrivals: Arrivals,
     /// Heavy bundles of edits, whose remains are about to be made.
     pub rested: Vec<BodyRange>,
     /// How often this disk has had word that what was lasting may be so no longer.
@@ -210,14 +212,17 @@ impl BodyStore {
         let update = &entry.write.update;
         if update.body.is_some() {
             disk.save(Table::BodyIndex, &update.id.to_key(), &(Lane::of(update), entry.position));
+            self.arrivals.note(update.id);
         }
         BodyRange::both(entry.position).into_iter().for_each(|body_range| self.held.insert(body_range));
         self.grown.insert(entry.position.stream);
     }
 
     /// Takes over the bodies of entries that the log has just sealed.
-    pub fn wrap(&mut self, disk: &mut dyn Disk, entries: &[Entry], now: Millis) {
-        for bundle in Bundle::wrap_entries(entries) {
+    pub fn wrap(&mut self, disk: &mut dyn Disk, membership: &Membership, entries: &[Entry], now: Millis) {
+        // The text of an edit to another district's record goes there with its proof, and without its segment.
+        let district = |id: UpdateId| membership.first_district(id.writer.device);
+        for bundle in Bundle::wrap_entries_apart(entries, |update| district(update.id) != district(update.record())) {
             self.store_bundle(disk, bundle.body_range, &encode(&bundle), &[], Provenance::Native, now);
         }
     }
@@ -265,6 +270,7 @@ impl BodyStore {
         now: Millis,
     ) {
         for &(n, id) in bodies {
+            self.arrivals.note(id);
             disk.save(
                 Table::BodyIndex,
                 &id.to_key(),

@@ -8,9 +8,9 @@ use floodline_context::trailing::Trailing;
 use floodline_context::version::Span;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{Role, SecretKey, Signature};
-use floodline_log::{Checkpoints, Entry};
+use floodline_log::{Checkpoints, Entry, Write};
 use floodline_membership::Membership;
-use floodline_record::{Body, DeviceId, Digest, MAX_WRITE_BYTES, UpdateId, deflate, inflate};
+use floodline_record::{Body, DeviceId, Digest, MAX_WRITE_BYTES, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
 use crate::holdings::{BodyRange, Lane};
@@ -50,12 +50,12 @@ impl Inflated {
 impl Bundle {
     /// Bundles that between them cover `span` in both lanes. `bodies` are in order, each with its position's number.
     pub fn wrap(span: Span, bodies: &[(u32, Lane, UpdateId, &Body)]) -> Vec<Self> {
-        Self::wrap_with(span, bodies, &Checkpoints::default())
+        Self::wrap_with(span, bodies, [&Checkpoints::default(); 2])
     }
 
-    fn wrap_with(span: Span, bodies: &[(u32, Lane, UpdateId, &Body)], checkpoints: &Checkpoints) -> Vec<Self> {
+    fn wrap_with(span: Span, bodies: &[(u32, Lane, UpdateId, &Body)], by_lane: [&Checkpoints; 2]) -> Vec<Self> {
         let mut bundles = Vec::new();
-        for lane in Lane::BOTH {
+        for (lane, checkpoints) in Lane::BOTH.into_iter().zip(by_lane) {
             let (mut first, mut batch, mut bytes) = (span.first, Vec::new(), 0);
             for &(n, _, id, body) in bodies.iter().filter(|body| body.1 == lane) {
                 if bytes >= FULL_BYTES {
@@ -73,12 +73,22 @@ impl Bundle {
 
     /// The same for one segment's entries.
     pub fn wrap_entries(entries: &[Entry]) -> Vec<Self> {
+        Self::wrap_entries_apart(entries, |_| false)
+    }
+
+    /// An edit that `travels_alone` keeps its own signature, so that its proof has no other update in it.
+    pub fn wrap_entries_apart(entries: &[Entry], travels_alone: impl Fn(&Update) -> bool) -> Vec<Self> {
         let (first, last) = (entries[0].position, entries[entries.len() - 1].position);
         let with_body = entries.iter().filter_map(|Entry { write, position, .. }| {
             Some((position.n, Lane::of(&write.update), write.update.id, write.body.as_ref()?))
         });
         let span = Span { stream: first.stream, first: first.n, last: last.n };
-        Self::wrap_with(span, &Vec::from_iter(with_body), &Checkpoints::of(entries.iter().map(|entry| &entry.write)))
+        let writes = || entries.iter().map(|entry| &entry.write);
+        let usual = Checkpoints::of(writes());
+        let own = writes().filter(|write| write.body.is_some() && travels_alone(&write.update));
+        let own = own.map(|Write { update, proof, .. }| (update.id, proof.signature.without_names()));
+        let with_own = writes().filter_map(|write| usual.after(write.update.id)).chain(own).collect();
+        Self::wrap_with(span, &Vec::from_iter(with_body), [&usual, &with_own])
     }
 
     pub fn new(body_range: BodyRange, bodies: &[(UpdateId, &Body)]) -> Self {
@@ -99,15 +109,20 @@ impl Bundle {
         disk.load::<Self>(Table::Bundles, &encode(&body_range)).and_then(|it| it.checkpoints.0).unwrap_or_default()
     }
 
-    /// `bodies` are those that are still current in the stored bundle of edits for `span`.
+    /// `bodies` are some of those in the stored bundle of edits for `span`. The signatures of those that `went_alone` are
+    /// left out with them.
     pub fn remains(
         disk: &dyn Disk,
         span: Span,
         bodies: &[(UpdateId, Body)],
+        went_alone: &[UpdateId],
         shelter: DeviceId,
         secret: &SecretKey,
     ) -> Self {
-        let checkpoints = Self::stored_checkpoints(disk, BodyRange { lane: Lane::Edits, span });
+        let stored = Self::stored_checkpoints(disk, BodyRange { lane: Lane::Edits, span });
+        let next = |&(id, _): &(UpdateId, _)| stored.after(UpdateId { seq: id.seq.checked_add(1)?, ..id });
+        let nearest = |id| std::iter::successors(stored.after(id), next).find(|(id, _)| !went_alone.contains(id));
+        let checkpoints = bodies.iter().filter_map(|&(id, _)| nearest(id)).collect();
         let bodies: Vec<_> = bodies.iter().map(|(id, body)| (*id, body)).collect();
         let bundle = Self::with_checkpoints(BodyRange { lane: Lane::Remains, span }, &bodies, &checkpoints);
         Self { thinned_by: Some((shelter, secret.sign(REMAINS, &encode(&bundle)))), ..bundle }

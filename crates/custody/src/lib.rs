@@ -3,6 +3,7 @@
 //! Receipts spread as [`notices`], and speak of the bundles in a [`body_store`]. This layer knows nothing of links.
 
 pub mod anchor;
+pub mod arrivals;
 pub mod backing;
 pub mod body_store;
 pub mod bundle;

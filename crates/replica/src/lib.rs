@@ -165,6 +165,9 @@ pub struct Replica {
     loss: Loss,
     log_reset: LogReset,
     answers: Answers,
+    answerable: bodies::Answerable,
+    addenda: bodies::Addenda,
+    peer_copies: bodies::PeerCopies,
     pushes: Pushes,
     fetch_requests: FetchRequests,
     room: Room,
@@ -276,6 +279,9 @@ impl Replica {
             lost_spans: LostSpans::open(&*disk),
             loss: Loss::default(),
             answers: Answers::open(&*disk),
+            answerable: bodies::Answerable::default(),
+            addenda: bodies::Addenda::open(&*disk),
+            peer_copies: bodies::PeerCopies::default(),
             pushes: Pushes::open(&*disk, &log, me.role, options.push),
             fetch_requests: FetchRequests::open(&*disk),
             recent_changes: repair::RecentChanges::default(),
@@ -665,7 +671,8 @@ impl Replica {
             Timer::PublishHoldings => self.publish_holdings(),
             Timer::PublishAsks => self.publish_asks(),
             Timer::AskWriters => {
-                let unanswered = self.bodies().unanswered(&self.gossip);
+                let Self { cx, gossip, membership, body_store, answers, .. } = self;
+                let unanswered = self.answerable.unanswered(&*cx.disk, (gossip, membership), body_store, answers);
                 self.hub.ask_writers(&mut self.cx, &mut self.links, unanswered);
             }
             Timer::PublishDoubts => {
@@ -720,8 +727,13 @@ impl Replica {
                     scoping.review(cx, districts, gossip, membership, body_store, awaited);
                     scoping.tell_peers(cx, districts, gossip, membership, links, exchanges);
                 }
-                let partial =
-                    scoping.records_to_complete(cx, districts, membership, &self.log, body_store, &self.answers);
+                let partial = scoping.records_to_complete(
+                    cx,
+                    districts,
+                    membership,
+                    &self.log,
+                    (body_store, &self.answers, &self.addenda),
+                );
                 self.fetch_requests.complete(cx, partial);
             }
             Timer::HeldBack => {

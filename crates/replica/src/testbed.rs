@@ -27,7 +27,7 @@ pub(crate) struct Testbed {
     beacons: BTreeMap<Address, Vec<u8>>,
     /// The links that the devices have dialled since they were gathered.
     gathered: Option<Vec<Contact>>,
-    /// The thin links, which carry bytes at every step.
+    /// The thin links and those that stay up, which carry bytes at every step.
     thin: Vec<Contact>,
     /// Devices that are heard but take no connection, as behind NAT.
     pub unreachable: Vec<usize>,
@@ -310,6 +310,12 @@ impl Testbed {
     pub fn connect(&mut self, dialler: usize, other: usize) -> Contact {
         let link = self.devices[dialler].open_link(Some((Address(other as u64), Bond::Far)));
         Contact([(dialler, link), (other, self.devices[other].accept())])
+    }
+
+    /// Opens a link that carries bytes at every step.
+    pub fn stay_linked(&mut self, dialler: usize, other: usize) {
+        let contact = self.connect(dialler, other);
+        self.thin.push(contact);
     }
 
     pub fn connect_thin(&mut self, dialler: usize, other: usize, class: crate::LinkClass) -> Contact {

@@ -104,6 +104,26 @@ impl Audiences {
     }
 }
 
+/// What a notice of asks says of each. A body is named by its index, in the order of their ids.
+#[derive(Clone, Copy)]
+pub struct AskTerms<'a>(pub(super) Option<&'a Audiences>);
+
+impl AskTerms<'_> {
+    /// A notice from before the division has no audiences for its bodies.
+    pub fn body_reaches(self, index: usize, district: Option<DistrictId>) -> bool {
+        self.0.is_none_or(|it| it.bodies.get(index).unwrap_or(&it.general).reaches(district))
+    }
+
+    pub fn inquiries_reach(self, district: Option<DistrictId>) -> bool {
+        self.0.is_none_or(|it| it.general.reaches(district))
+    }
+
+    /// Whether the body is only to complete a shelter's record.
+    pub fn is_unhurried(self, index: usize) -> bool {
+        self.0.and_then(|it| it.details.0.as_ref()?.unhurried.get(index)) == Some(&true)
+    }
+}
+
 /// A notice's content, followed by its audiences. A fleet of one district seldom has any, and they then take no bytes.
 pub struct Addressed<'a, T>(pub &'a T, pub Option<Audiences>);
 

@@ -5,7 +5,6 @@ pub mod audience;
 pub mod fork_proof;
 pub mod positions;
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
@@ -26,7 +25,7 @@ use crate::anchor::Anchor;
 use crate::backing::{Backing, Backings, can_back};
 use crate::holdings::{BodyRange, Census, Holdings};
 use crate::notices::attestation::Attestation;
-use crate::notices::audience::{Audience, Audiences};
+use crate::notices::audience::{AskTerms, Audience, Audiences};
 use crate::notices::fork_proof::ForkProof;
 use crate::notices::positions::Positions;
 use crate::volume::Volume;
@@ -365,22 +364,8 @@ impl GossipState {
         Some(&self.audiences.get(&latest)?.general)
     }
 
-    /// The asks of one device whose answers should go to a peer, which is of that district.
-    pub fn asks_through<'a>(
-        &'a self,
-        asker: DeviceId,
-        asks: &'a Asks,
-        peer: DeviceId,
-        district: Option<DistrictId>,
-    ) -> Cow<'a, Asks> {
-        let Some(audiences) = self.audiences.get(&(Topic::Asks, asker)).filter(|_| asker != peer) else {
-            return Cow::Borrowed(asks);
-        };
-        // A notice from before the division has no audiences for its bodies.
-        let each = audiences.bodies.iter().chain(std::iter::repeat(&audiences.general));
-        let bodies = asks.bodies.iter().zip(each).filter(|(_, it)| it.reaches(district));
-        let inquiries = if audiences.general.reaches(district) { asks.inquiries.clone() } else { BTreeMap::new() };
-        Cow::Owned(Asks { bodies: bodies.map(|(&id, _)| id).collect(), inquiries })
+    pub fn terms_of_asks(&self, asker: DeviceId) -> AskTerms<'_> {
+        AskTerms(self.audiences.get(&(Topic::Asks, asker)))
     }
 
     /// The positions whose receipts a device has asked that district for.
@@ -390,10 +375,8 @@ impl GossipState {
 
     /// The bodies that a device asks for only to complete its records.
     pub fn unhurried_asks(&self, asker: DeviceId) -> BTreeSet<UpdateId> {
-        let flags = self.audiences.get(&(Topic::Asks, asker)).and_then(|it| Some(&it.details.0.as_ref()?.unhurried));
-        let flagged =
-            self.asks.get(&asker).zip(flags).into_iter().flat_map(|(asks, flags)| asks.bodies.iter().zip(flags));
-        flagged.filter(|&(_, &is_unhurried)| is_unhurried).map(|(&id, _)| id).collect()
+        let (terms, bodies) = (self.terms_of_asks(asker), self.asks.get(&asker).into_iter().flat_map(|it| &it.bodies));
+        bodies.enumerate().filter(|&(index, _)| terms.is_unhurried(index)).map(|(_, &id)| id).collect()
     }
 
     /// Whether the author has taken back this version of a receipt. The low bits of a version are random.

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
+use floodline_custody::arrivals::Arrivals;
 use floodline_disk::{Disk, Table};
 use floodline_record::{Body, Digest, UpdateId, deflate_quickly};
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,7 @@ pub(crate) struct Answers {
     memory_bytes: u64,
     /// Answers that have had their turn here and made way for others, and that may still be asked for.
     pub(super) displaced: BTreeSet<Load>,
+    pub(super) arrivals: Arrivals,
 }
 
 impl Answers {
@@ -220,6 +222,9 @@ impl Answers {
     }
 
     pub(super) fn put_on(&mut self, disk: &mut dyn Disk, shelf: Shelf, load: Load, row: &[u8]) {
+        if let Load::Body(id) = load {
+            self.arrivals.note(id);
+        }
         let replaced = self.take(load);
         // A true body replaces a false one where that is.
         let is_on_disk = shelf == Shelf::Disk || replaced.as_ref().is_some_and(|it| it.in_memory.is_none());

@@ -42,6 +42,7 @@ fn asks_for(asks: &Asks, asker: DeviceId, load: Load) -> bool {
         Load::Body(id) => asks.bodies.contains(&id),
         Load::Report(inquirer, number) => inquirer == asker && asks.inquiries.contains_key(&number),
         Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Bundle(_) | Load::Pushed(_) => false,
+        Load::Addendum(_) => false,
     }
 }
 
@@ -69,15 +70,6 @@ fn is_genuine(held: BodyReader, fetch_requests: &FetchRequests, load: Load, row:
     Ok(sent.verify(held.disk, held.log, held.membership, id, digest).is_some())
 }
 
-impl BodyReader<'_> {
-    /// The bodies that are asked for, and that this device cannot give.
-    pub fn unanswered(self, gossip: &GossipState) -> Vec<UpdateId> {
-        let asks = gossip.asks().iter().filter(|&(&asker, _)| is_worth_answering(gossip, self.membership, asker));
-        let bodies = asks.flat_map(|(_, asks)| asks.bodies.iter().copied());
-        bodies.filter(|&id| !self.answers.has_body(id) && !self.body_store.has_body(self.disk, id)).collect()
-    }
-}
-
 /// How a replica's relayed answers stand, with those that are `coming`.
 macro_rules! relay_share {
     ($replica:expr, $coming:expr) => {{
@@ -91,6 +83,7 @@ pub(crate) use relay_share;
 
 impl Replica {
     pub(crate) fn answers_for(&mut self, id: LinkId) -> Vec<Offer> {
+        self.answerable.catch_up(&*self.cx.disk, &self.gossip, &mut self.body_store, &mut self.answers);
         let Some(peer) = self.links.peer(id) else { return Vec::new() };
         // A hub's keepers are on the way to nobody but themselves.
         let walks = self.hub.is_carrier(id) || (self.districts.is_divided() && self.hub.is_walker(id));
@@ -106,14 +99,17 @@ impl Replica {
             && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);
         let (mut offers, mut unreported) = (Vec::new(), Vec::new());
         for (&asker, asks) in askers.filter(|&(&asker, _)| is_worth_answering(&self.gossip, &self.membership, asker)) {
-            let (asks, unhurried) =
-                (self.gossip.asks_through(asker, asks, peer.device, peer.district), self.gossip.unhurried_asks(asker));
-            let bodies = asks.bodies.iter().filter_map(|&id| {
+            let terms = self.gossip.terms_of_asks(asker);
+            let is_open = |&(index, body): &(usize, UpdateId)| {
+                let has_it = || terms.is_unhurried(index) && self.peer_copies.has(peer.device, Load::Body(body));
+                asker == peer.device || (terms.body_reaches(index, peer.district) && !has_it())
+            };
+            let bodies = self.answerable.found(asker).filter(is_open).filter_map(|(index, id)| {
                 let held = || self.body_store.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
                 let bytes = self.answers.bytes_to_send(Load::Body(id)).or_else(held)?;
                 let urgency = match self.pushes.serves_askers(&self.gossip, &self.membership, id, peer.device) {
                     true => Urgency::Race,
-                    false if unhurried.contains(&id) => Urgency::Completion,
+                    false if terms.is_unhurried(index) => Urgency::Completion,
                     false => Urgency::Asked,
                 };
                 Some(Offer::new(urgency, Load::Body(id), bytes))
@@ -121,7 +117,9 @@ impl Replica {
             let mut bodies = Vec::from_iter(bodies);
             bodies.sort_by_key(|offer| offer.urgency == Urgency::Completion);
             offers.extend(bodies.into_iter().enumerate());
-            for (&number, inquiry) in &asks.inquiries {
+            for (&number, inquiry) in
+                asks.inquiries.iter().filter(|_| asker == peer.device || terms.inquiries_reach(peer.district))
+            {
                 let load = Load::Report(asker, number);
                 match self.answers.bytes_to_send(load) {
                     Some(size) => offers.push((0, Offer::new(Urgency::Asked, load, size))),
@@ -334,6 +332,9 @@ impl Replica {
     /// Drops the answers that nobody is waiting for. Bodies may be read again, so only a vehicle drops
     /// them, unless room is `low` or they were only passing through.
     pub(crate) fn drop_answers(&mut self, low: bool) {
+        let budget = self.budget();
+        self.addenda.tidy(&mut self.cx, budget, low);
+        self.peer_copies.forget_old(self.cx.now);
         let expired = BTreeSet::from_iter(self.pushes.expire(&mut self.cx, low));
         let granted = self.answers.granted_lately(&self.cx, &self.fetch_requests, !self.fits(Use::SecondCopy, 0));
         let is_awaited = |load: &Load| {
@@ -401,10 +402,8 @@ impl Replica {
         if asks != Asks::default() && self.membership.is_lost(self.me.device) {
             self.publish(Topic::Found, &());
         }
-        if asks != Asks::default()
-            || self.scoping.asks_for_receipts()
-            || self.gossip.version((Topic::Asks, self.me.device)) > 0
-        {
+        let has_notice = asks != Asks::default() || self.gossip.version((Topic::Asks, self.me.device)) > 0;
+        if self.scoping.asks_for_receipts() || (has_notice && self.fetch_requests.take_turn_to_publish(&mut self.cx)) {
             self.publish(Topic::Asks, &asks);
         }
     }

@@ -1,7 +1,7 @@
 //! A fetch that has been accepted goes on until its text is kept, or until status lists it as unanswered.
 
 use floodline_api::{Reply, Request};
-use floodline_fleet::Role::Shelter;
+use floodline_fleet::Role::{Handheld, Shelter, Truck};
 use floodline_record::RecordId;
 use serde_json::json;
 
@@ -60,6 +60,31 @@ fn a_fetch_outlasts_a_road_that_is_closed_for_a_month() {
     bed.skip(Millis::hours(30 * 24));
     link_to(&mut bed, HOLDER, 30);
     assert!(is_whole(&mut bed, records[0]));
+}
+
+#[test]
+fn status_lists_a_search_that_no_shelter_has_answered_until_it_is_sent_out_again() {
+    let mut bed = Testbed::new(&[Handheld, Truck]);
+    let send_out = |bed: &mut Testbed| {
+        let phone = &mut bed.devices[0];
+        assert!(phone.fetch_requests.inquire_after_name(&mut phone.cx, "Ana Ruiz"));
+    };
+    let listed_after = |bed: &mut Testbed, days| {
+        for _ in 0..days {
+            bed.skip(Millis::hours(24));
+            bed.meet(1, 0);
+        }
+        let Reply::Status(status) = bed.ask(0, Request::Status) else { panic!("not a status") };
+        status.unanswered_searches
+    };
+    send_out(&mut bed);
+    assert!(listed_after(&mut bed, 13).is_empty());
+    assert_eq!(listed_after(&mut bed, 4), ["Ana Ruiz"]);
+    bed.restart(0, false);
+    bed.wait(Millis::minutes(1));
+    assert_eq!(listed_after(&mut bed, 0), ["Ana Ruiz"]);
+    send_out(&mut bed);
+    assert!(listed_after(&mut bed, 0).is_empty());
 }
 
 #[test]

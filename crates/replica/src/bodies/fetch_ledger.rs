@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::GIVE_UP_AFTER;
 use crate::Millis;
 use crate::storage::rows::{Rows, encode};
+use crate::storage::trailing::Trailing;
 
 const KEY: &[u8] = b"fetch ledger";
 /// No answer can come while the road is closed, so a time with no contact counts for no more than this.
@@ -38,6 +39,8 @@ pub(super) struct FetchLedger {
     queued: VecDeque<RecordId>,
     /// The fetches that have ended with no answer, each with when. The latest are last.
     given_up: VecDeque<(RecordId, Millis)>,
+    /// The same for the names that were sent out.
+    names_given_up: Trailing<Vec<(String, Millis)>>,
 }
 
 impl FetchLedger {
@@ -46,7 +49,7 @@ impl FetchLedger {
     }
 
     pub fn save_if_changed(&self, disk: &mut dyn Disk) {
-        let is_empty = self.asked.is_empty() && self.queued.is_empty() && self.given_up.is_empty();
+        let is_empty = self.asked.is_empty() && self.queued.is_empty() && !self.has_given_up();
         let row = (!is_empty).then(|| encode(self));
         if disk.get(Table::State, KEY) != row {
             match row {
@@ -120,8 +123,28 @@ impl FetchLedger {
         self.given_up.iter().map(|&(record, _)| record)
     }
 
-    /// Stops listing the records that were given up long ago, or have come after all.
+    pub fn give_up_names(&mut self, names: impl IntoIterator<Item = String>, now: Millis) {
+        let listed = self.names_given_up.0.get_or_insert_default();
+        listed.extend(names.into_iter().map(|name| (name, now)));
+        listed.drain(..listed.len().saturating_sub(MAX_GIVEN_UP));
+    }
+
+    /// The name has been sent out again.
+    pub fn forget_name(&mut self, name: &str) {
+        self.names_given_up.0.iter_mut().for_each(|listed| listed.retain(|(other, _)| other != name));
+    }
+
+    pub fn names_given_up(&self) -> impl Iterator<Item = &String> {
+        self.names_given_up.0.iter().flatten().map(|(name, _)| name)
+    }
+
+    pub fn has_given_up(&self) -> bool {
+        !self.given_up.is_empty() || self.names_given_up().next().is_some()
+    }
+
+    /// Stops listing the names and records that were given up long ago, or have come after all.
     pub fn review_given_up(&mut self, now: Millis, is_whole: impl Fn(RecordId) -> bool) {
         self.given_up.retain(|&(record, when)| now - when < GIVE_UP_AFTER && !is_whole(record));
+        self.names_given_up.0.iter_mut().for_each(|listed| listed.retain(|&(_, when)| now - when < GIVE_UP_AFTER));
     }
 }

@@ -28,6 +28,9 @@ const MAX_BODIES: usize = 4096;
 const MAX_INQUIRIES: usize = 16;
 /// With this many out, the rest are kept for what somebody is waiting for.
 const MAX_UNHURRIED_INQUIRIES: usize = 4;
+/// A list of this many unhurried asks takes about a kilobyte. It is replaced only this often.
+const LONG_LIST: usize = 100;
+const LIST_LASTS: Millis = Millis::hours(24);
 /// In a contact that goes on, what was asked for in vain is asked for again this often.
 const ASK_AGAIN_EVERY: Millis = Millis::minutes(25);
 pub(super) const MAX_INQUIRY_RECORDS: usize = 256;
@@ -64,6 +67,9 @@ pub(crate) struct FetchRequests {
     /// The reports for other devices that have been taken in here too.
     #[serde(skip)]
     pub(super) shared: BTreeSet<Load>,
+    /// When the notice was last published, and what somebody was waiting for then.
+    #[serde(skip)]
+    published: Option<(Millis, Asks)>,
     #[serde(skip)]
     ledger: FetchLedger,
 }
@@ -86,6 +92,25 @@ impl FetchRequests {
         Asks { bodies: self.bodies.keys().copied().collect(), inquiries: inquiries.collect() }
     }
 
+    /// Whether the notice should be brought up to date now. Every carrier on the way takes each version whole, so a long
+    /// list of unhurried asks is left as it is for a while, unless the others have changed.
+    pub(super) fn take_turn_to_publish(&mut self, cx: &mut Context) -> bool {
+        let mut awaited = self.asks();
+        awaited.bodies.retain(|body| !self.unhurried.contains(body));
+        match &self.published {
+            Some((when, last))
+                if *last == awaited && self.unhurried.len() >= LONG_LIST && cx.now - *when < LIST_LASTS =>
+            {
+                cx.timers.set(Timer::PublishAsks, *when + LIST_LASTS);
+                false
+            }
+            _ => {
+                self.published = (self.unhurried.len() >= LONG_LIST).then_some((cx.now, awaited));
+                true
+            }
+        }
+    }
+
     pub fn wanted_since(&self, record: RecordId) -> Option<Millis> {
         self.whole.get(&record).copied()
     }
@@ -93,6 +118,11 @@ impl FetchRequests {
     /// The records that are no longer asked for, though they have not come.
     pub fn given_up(&self) -> Vec<RecordId> {
         self.ledger.given_up().collect()
+    }
+
+    /// The names that are no longer sent out, though no shelter has answered.
+    pub fn names_given_up(&self) -> Vec<String> {
+        self.ledger.names_given_up().cloned().collect()
     }
 
     /// A peer is in range that could bring an answer.
@@ -231,6 +261,7 @@ impl FetchRequests {
     /// The same, but a contact that is open does not take it at once. Its shelter may only give the same report again.
     pub(super) fn inquire_again(&mut self, cx: &mut Context, name: &str) -> bool {
         self.answered.remove(name);
+        self.ledger.forget_name(name);
         if self.inquiries.values().any(|(inquiry, _)| inquiry.names.contains(name)) {
             return true;
         }
@@ -248,7 +279,7 @@ impl FetchRequests {
     /// More has arrived, so some wishes may have come true, or become more exact.
     pub(crate) fn review_soon(&mut self, cx: &mut Context) {
         let has_records =
-            self.whole.len() + self.completing.len() + self.ledger.queued() + self.ledger.given_up().count() > 0;
+            self.whole.len() + self.completing.len() + self.ledger.queued() > 0 || self.ledger.has_given_up();
         if has_records || !self.inquiries.is_empty() || self.draft != Inquiry::default() {
             cx.timers.set(Timer::PublishAsks, cx.now + Millis(500));
         }
@@ -268,7 +299,10 @@ impl FetchRequests {
                     self.whole.remove(&record);
                     self.ledger.give_up(record, now);
                 }
-                Ask::Inquiry(number) => _ = self.inquiries.remove(&number),
+                Ask::Inquiry(number) => {
+                    let names = self.inquiries.remove(&number).into_iter().flat_map(|(inquiry, _)| inquiry.names);
+                    self.ledger.give_up_names(names, now);
+                }
             }
         }
         let is_here = |&id: &UpdateId| held.answers.has_body(id) || held.body_store.has_body(held.disk, id);
@@ -329,5 +363,26 @@ impl FetchRequests {
         if disk.get(Table::State, KEY) != Some(encode(self)) {
             disk.save(Table::State, KEY, self);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_long_list_of_unhurried_asks_is_replaced_once_a_day_unless_somebody_is_waiting() {
+        let mut bed = Testbed::new(&[Role::Shelter]);
+        let (cx, mut requests) = (&mut bed.devices[0].cx, FetchRequests::default());
+        let body = |seq| UpdateId { seq, ..UpdateId::default() };
+        requests.unhurried = (1..=200).map(body).collect();
+        assert_eq!([(); 2].map(|()| requests.take_turn_to_publish(cx)), [true, false]);
+        requests.bodies.insert(body(999), Digest::OMITTED);
+        assert_eq!([(); 2].map(|()| requests.take_turn_to_publish(cx)), [true, false]);
+        cx.now = cx.now + LIST_LASTS;
+        assert_eq!([(); 2].map(|()| requests.take_turn_to_publish(cx)), [true, false]);
+        requests.unhurried.clear();
+        assert!(requests.take_turn_to_publish(cx));
     }
 }

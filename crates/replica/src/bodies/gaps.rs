@@ -7,6 +7,7 @@ use floodline_fleet::Role;
 
 use super::{BodyStore, Bundle, Provenance};
 use crate::Replica;
+use crate::bodies::push::parts;
 use crate::bodies::{remains, reuniting};
 use crate::custody::COPIES;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
@@ -119,13 +120,22 @@ impl Replica {
     pub(crate) fn review_remains(&mut self) {
         if self.me.role == Role::Shelter && !self.past.is_behind(self.log.vector()) {
             remains::list_rested(&mut self.body_store, &mut self.cx, &self.membership);
+            self.addenda.list_new_bundles(parts!(self));
         }
     }
 
     pub(crate) fn store_next_remains(&mut self) {
-        if let Some((remains, bodies)) = remains::take_remains(&mut self.body_store, &*self.cx.disk, &self.log) {
-            let bytes =
-                encode(&Bundle::remains(&*self.cx.disk, remains.span, &bodies, self.me.device, &self.enrolment.secret));
+        if self.addenda.make_some(parts!(self), &self.scoping, &self.enrolment.secret) {
+            self.exchanges.invalidate_offers();
+        }
+        // A district that needs its neighbours' shelters sends them its remains.
+        let is_abroad = |first| {
+            !self.districts.needs_neighbours(self.cx.now)
+                && self.scoping.origin_of(&self.membership, first).is_some_and(|it| Some(it) != self.districts.own())
+        };
+        let me = (self.me.device, &self.enrolment.secret);
+        if let Some(bundle) = remains::take_remains(&mut self.body_store, &*self.cx.disk, &self.log, me, is_abroad) {
+            let (remains, bytes) = (bundle.body_range, encode(&bundle));
             if self.make_room_for(Use::Spare, bytes.len() as u64) {
                 self.body_store.store_bundle(&mut *self.cx.disk, remains, &bytes, &[], Provenance::Spare, self.cx.now);
                 self.exchanges.invalidate_offers();

@@ -1,20 +1,21 @@
 //! Making every record whole at the shelters that hold its create.
 //!
 //! Each of a record's bodies is lasting at whichever three shelters it reaches first, so the edits' bodies go on
-//! to every shelter. A light bundle of them goes as it is. A heavy one is mostly values that are soon replaced, so
+//! to every shelter of their district, and [addenda](super::addenda) to other districts. A light bundle of them goes as it is. A heavy one is mostly values that are soon replaced, so
 //! it rests, and then only its *remains* go on: the bodies that are still current.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::Role;
-use floodline_record::{Body, UpdateId};
+use floodline_fleet::{Role, SecretKey};
+use floodline_record::{Body, DeviceId, UpdateId};
 
 use super::bundle::Bundle;
 use crate::Millis;
 use crate::bodies::BodyStore;
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
+use crate::districts::first_body;
 use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
 use crate::storage::rows::{Rows, encode};
@@ -57,24 +58,49 @@ pub(crate) fn list_rested(body_store: &mut BodyStore, cx: &mut Context, membersh
     thin_soon(cx, body_store);
 }
 
-/// The range and the bodies of the next rested bundle's remains.
+/// A body that its record still needs.
+pub(super) struct CurrentText {
+    pub id: UpdateId,
+    pub body: Body,
+    /// The record's first body, whose shelters are to have the record whole.
+    pub first: UpdateId,
+}
+
+/// Those of a stored bundle of edits. Nothing if the log lacks its summaries.
+pub(super) fn current_texts(disk: &dyn Disk, log: &IndexedLog, body_range: BodyRange) -> Option<Vec<CurrentText>> {
+    let bodies = disk.load::<Bundle>(Table::Bundles, &encode(&body_range))?.open()?;
+    let (mut records, mut firsts) = (BTreeMap::new(), BTreeMap::new());
+    let known = log.visit(disk, body_range.span, |_, update| {
+        if body_range.lane.carries(update) {
+            let id = update.record();
+            let (needed, first) = records.entry(id).or_insert_with(|| {
+                let record = log.index().get(disk, id).unwrap_or_default();
+                let needed = record.bodies();
+                // An edit can be days ahead of its record's create, which is then taken to have a body.
+                let first = if record.origin.is_some() { first_body(id, &needed) } else { Some(id) };
+                (needed, first)
+            });
+            let first = first.filter(|_| needed.contains_key(&update.id));
+            firsts.extend(first.map(|first| (update.id, first)));
+        }
+    });
+    let current = bodies.into_iter().filter_map(|(id, body)| Some(CurrentText { id, body, first: *firsts.get(&id)? }));
+    known.then(|| current.collect())
+}
+
+/// The next rested bundle's remains, signed by this shelter. They leave out the texts of records whose first body
+/// `is_abroad`, since addenda take those.
 pub(super) fn take_remains(
     body_store: &mut BodyStore,
     disk: &dyn Disk,
     log: &IndexedLog,
-) -> Option<(BodyRange, Vec<(UpdateId, Body)>)> {
+    (me, secret): (DeviceId, &SecretKey),
+    is_abroad: impl Fn(UpdateId) -> bool,
+) -> Option<Bundle> {
     let body_range = body_store.rested.pop()?;
-    let (mut bodies, mut records) =
-        (disk.load::<Bundle>(Table::Bundles, &encode(&body_range))?.open()?, BTreeMap::new());
-    let mut current = BTreeSet::new();
-    let known = log.visit(disk, body_range.span, |_, update| {
-        if body_range.lane.carries(update) {
-            let needed = records.entry(update.record()).or_insert_with(|| {
-                log.index().get(disk, update.record()).map(|record| record.bodies()).unwrap_or_default()
-            });
-            current.extend(needed.contains_key(&update.id).then_some(update.id));
-        }
-    });
-    bodies.retain(|(id, _)| current.contains(id));
-    known.then_some((body_range.remains(), bodies))
+    let texts = current_texts(disk, log, body_range)?.into_iter();
+    let (staying, leaving): (Vec<_>, Vec<_>) =
+        texts.partition(|it| !is_abroad(it.first) || body_store.has_body(disk, it.first));
+    let staying = Vec::from_iter(staying.into_iter().map(|it| (it.id, it.body)));
+    Some(Bundle::remains(disk, body_range.span, &staying, &Vec::from_iter(leaving.iter().map(|it| it.id)), me, secret))
 }

@@ -47,11 +47,15 @@ fn misquotes(record: &Record, signed: &Update) -> bool {
 }
 
 impl SentBody {
-    /// The compressed form in which a body is sent and kept. Nothing if it needs a proof that neither this log nor the
-    /// writer has given.
-    pub fn pack(held: BodyReader, id: UpdateId, body: Body, writers: Option<WriterProof>) -> Option<Vec<u8>> {
+    /// Nothing if it needs a proof that neither this log nor the writer has given.
+    pub fn new(held: BodyReader, id: UpdateId, body: Body, writers: Option<WriterProof>) -> Option<Self> {
         let proof = if needs_proof(held.membership) { Some(writers.or_else(|| find_proof(held, id))?) } else { None };
-        Some(deflate(&encode(&Self { body, proof: Trailing(proof) })))
+        Some(Self { body, proof: Trailing(proof) })
+    }
+
+    /// The compressed form in which a body is sent and kept.
+    pub fn pack(held: BodyReader, id: UpdateId, body: Body, writers: Option<WriterProof>) -> Option<Vec<u8>> {
+        Some(deflate(&encode(&Self::new(held, id, body, writers)?)))
     }
 
     pub fn unpack(bytes: &[u8]) -> Option<Self> {

@@ -122,7 +122,9 @@ impl Replica {
         if segments.is_empty() {
             return;
         }
-        segments.iter().for_each(|entries| self.body_store.wrap(&mut *self.cx.disk, entries, self.cx.now));
+        segments
+            .iter()
+            .for_each(|entries| self.body_store.wrap(&mut *self.cx.disk, &self.membership, entries, self.cx.now));
         segments.iter().for_each(|entries| self.pasts.keep(&mut *self.cx.disk, entries));
         self.exchanges.rewind_feeds();
         remains::review_remains_soon(&mut self.cx, self.me.role);

@@ -115,6 +115,7 @@ impl Replica {
                 .collect(),
             forks: forks::known(&*self.cx.disk, &self.membership, &self.gossip),
             unanswered_fetches: self.fetch_requests.given_up(),
+            unanswered_searches: self.fetch_requests.names_given_up(),
             has_shown_lost: !self.loss.positions.is_empty() && !self.loss.is_accepted(),
             turned_away_by: refusal::turned_away_by(&*self.cx.disk).map(|peer| self.membership.name(peer)),
             declared_lost: self.membership.is_declared_lost(self.me.device),

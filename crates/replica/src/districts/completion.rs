@@ -1,6 +1,6 @@
 //! Keeping each record whole at three shelters, when its bodies have come to rest at different ones.
 //!
-//! Edits' bodies spread only within their district, and only where passes and disks have room to spare. So the shelters that
+//! Edits' bodies come unasked, in bundles or addenda, but only where passes and disks have room to spare. So the shelters that
 //! hold a record's *first* body, which is its create's if that is still current, ask for the others. That body is lasting,
 //! so there are at least three of them. A shelter keeps that duty until the record is whole.
 
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::DistrictId;
-use floodline_record::{RecordId, Update, UpdateId};
+use floodline_record::{Digest, RecordId, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
@@ -21,10 +21,10 @@ use crate::waits::Elapsed;
 const PREFIX: &[u8] = b"completing ";
 const TURNS: &[u8] = b"turns of completion";
 const SURVEY: &[u8] = b"survey for completion";
-/// Bodies from one district arrive unasked, though a heavy bundle first rests for up to three days.
-const SPREADS_WITHIN: Millis = Millis::hours(5 * 24);
-/// In a fleet of one district no ask crosses a border, so one that overtakes a resting bundle costs little.
-const SPREADS_IN_ONE_DISTRICT_WITHIN: Millis = Millis::hours(48);
+/// Most bodies arrive unasked this soon after their summaries. An ask that overtakes one takes only the room that is left.
+const ASK_AFTER: Millis = Millis::hours(48);
+/// A first body is looked for during this long after that. One that comes later still is noted when it does.
+const FIRST_COMES_WITHIN: Millis = Millis::hours(3 * 24);
 /// Each review reads the records that have changed, so a busy record is read only this often.
 const REVIEW_EVERY: Millis = Millis::hours(1);
 /// The most records that are asked for at once. It bounds the notice that every carrier on the way must take.
@@ -36,8 +36,23 @@ const SURVEY_BYTES: usize = 2 << 20;
 
 enum State {
     Changed,
-    /// From that time on, this shelter asks for the rest if it holds that first body.
-    Due(Millis, UpdateId),
+    Due(Due),
+}
+
+/// This shelter asks for the rest of a record if it holds the `first` body. At home, it does so only `from` that time on.
+#[derive(Clone, Copy)]
+struct Due {
+    first: UpdateId,
+    from: Millis,
+    /// When it stops looking for that body.
+    until: Millis,
+    /// The record is of this district, to which its texts are sent unasked.
+    is_at_home: bool,
+}
+
+/// The one of a record's current `bodies` whose shelters are to have the record whole.
+pub(crate) fn first_body(record: RecordId, bodies: &BTreeMap<UpdateId, Digest>) -> Option<UpdateId> {
+    if bodies.contains_key(&record) { Some(record) } else { bodies.keys().next().copied() }
 }
 
 /// One walk through the whole index. It finds the records that were never noted, such as those from before the division.
@@ -63,11 +78,13 @@ pub(super) struct Sources<'a> {
     pub home: Option<DistrictId>,
     /// The district in which a body was placed.
     pub origin: &'a dyn Fn(UpdateId) -> Option<DistrictId>,
+    /// How long addenda are taking to get here. Asking for what is in that backlog would only lengthen it.
+    pub lag: Millis,
 }
 
 #[derive(Default)]
 pub(super) struct Completion {
-    /// The records that may lack a body. Each has a row with the time of its last edit or turn, which orders the queue.
+    /// The records that may lack a body. Each has a row with the time from which it is due, which orders the queue.
     /// After a restart, all are looked at again.
     records: BTreeMap<RecordId, State>,
     /// Those that are being asked for, and since when.
@@ -91,7 +108,7 @@ impl Completion {
     pub fn note(&mut self, cx: &mut Context, log: &IndexedLog, update: &Update) {
         let record = update.record();
         if update.body.is_some() && (!update.is_create() || log.is_early(record)) {
-            cx.disk.save(Table::State, &key(record), &cx.now);
+            cx.disk.save(Table::State, &key(record), &(cx.now + ASK_AFTER));
             self.records.insert(record, State::Changed);
         } else if let Some(state) = self.records.get_mut(&record) {
             // It may have replaced the first body.
@@ -101,8 +118,12 @@ impl Completion {
 
     /// A body has come, and may be the first of a record that was passed over for want of it.
     pub fn note_body(&mut self, cx: &mut Context, record: RecordId) {
+        self.note_due(cx, record, cx.now + ASK_AFTER);
+    }
+
+    fn note_due(&mut self, cx: &mut Context, record: RecordId, from: Millis) {
         if self.records.insert(record, State::Changed).is_none() {
-            cx.disk.save(Table::State, &key(record), &cx.now);
+            cx.disk.save(Table::State, &key(record), &from);
         }
     }
 
@@ -117,7 +138,7 @@ impl Completion {
         let next = log.index().each_after(&*cx.disk, after, SURVEY_BYTES, |id, record| {
             found.extend((record.bodies().len() > 1).then_some(id));
         });
-        found.into_iter().for_each(|record| self.note_body(cx, record));
+        found.into_iter().for_each(|record| self.note_due(cx, record, cx.now));
         self.survey = if next.is_some() { Survey::After(next) } else { Survey::Finished };
         cx.disk.save(Table::State, SURVEY, &self.survey);
     }
@@ -132,19 +153,21 @@ impl Completion {
         self.records.retain(|&record, state| {
             let turn = self.turns.get(&record).copied();
             let due = match *state {
-                State::Due(from, first) if turn.is_none() => Some((from, first)),
+                State::Due(due) if turn.is_none() => Some(due),
                 _ => assess(&*cx.disk, held, record),
             };
-            let is_pending = due.is_some_and(|(from, first)| {
-                *state = State::Due(from, first);
+            let is_pending = due.is_some_and(|due @ Due { first, from, until, is_at_home }| {
+                *state = State::Due(due);
                 if let Some(since) = turn.filter(|&since| cx.elapsed() - since < TURN_LASTS) {
                     turns.insert(record, since);
                     return true;
                 }
-                let has_first = cx.now >= from && held.body_store.has_body(&*cx.disk, first);
+                if is_at_home && cx.now < from + (held.lag - ASK_AFTER) {
+                    return true;
+                }
+                let has_first = held.body_store.has_body(&*cx.disk, first);
                 queue.extend(has_first.then_some(record));
-                // A first body that comes later still is noted when it does.
-                has_first || from == Millis(0) || cx.now < from
+                has_first || cx.now < until
             });
             if !is_pending {
                 cx.disk.delete(Table::State, &key(record));
@@ -172,19 +195,16 @@ impl Completion {
     }
 }
 
-/// When to ask for the rest of a record, and its first body. Nothing if this shelter will never have to.
-fn assess(disk: &dyn Disk, held: Sources, record: RecordId) -> Option<(Millis, UpdateId)> {
-    let Sources { log, body_store, answers, home, origin } = held;
+/// Nothing if this shelter will never have to ask for the rest of a record.
+fn assess(disk: &dyn Disk, held: Sources, record: RecordId) -> Option<Due> {
+    let Sources { log, body_store, answers, home, origin, .. } = held;
     let bodies = log.index().get(disk, record)?.bodies();
-    let first = if bodies.contains_key(&record) { record } else { *bodies.keys().next()? };
+    let first = first_body(record, &bodies)?;
     if bodies.keys().all(|&id| id == first || answers.has_body(id) || body_store.has_body(disk, id)) {
         return None;
     }
-    if bodies.keys().map(|&id| origin(id)).collect::<BTreeSet<_>>().len() > 1 {
-        return Some((Millis(0), first));
-    }
-    let last_edit: Millis = disk.load(Table::State, &key(record))?;
-    let wait = if home.is_some() { SPREADS_WITHIN } else { SPREADS_IN_ONE_DISTRICT_WITHIN };
+    let from: Millis = disk.load(Table::State, &key(record))?;
+    let due = Due { first, from, until: from + FIRST_COMES_WITHIN, is_at_home: origin(first) == home };
     // A first body from this district may be on its way here, behind its summary.
-    (body_store.has_body(disk, first) || origin(first) == home).then_some((last_edit + wait, first))
+    (body_store.has_body(disk, first) || due.is_at_home).then_some(due)
 }

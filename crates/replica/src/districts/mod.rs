@@ -26,6 +26,7 @@ use floodline_record::DeviceId;
 pub(crate) use self::affiliation::Affiliation;
 use self::affiliation::Learner;
 pub(crate) use self::audience::{Addressed, AskDetails, Audience, Audiences};
+pub(crate) use self::completion::first_body;
 pub(crate) use self::exports::{ADRIFT_AFTER, proofs};
 pub(crate) use self::routes::Routes;
 pub(crate) use self::scoping::Scoping;

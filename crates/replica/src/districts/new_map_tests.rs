@@ -143,7 +143,14 @@ fn shelters_complete_a_record_of_which_they_have_no_note() {
     let record = sight(&mut bed, 0, 0);
     rounds(&mut bed, 2);
     bed.edit(3, record, json!({"set": {"notes": noise(1, 3000)}}));
-    tour(&mut bed, coast, &[3]);
+    // A text that is short of copies would leave with the border truck.
+    tour(&mut bed, coast, &[3, 4, 5, 3]);
+    // An earlier release made no addenda.
+    for device in [3, 4, 5, coast] {
+        bed.devices[device].cx.disk.clear(Table::Answers, crate::inventory::SharedKey::ADDENDA);
+        bed.restart(device, false);
+    }
+    bed.wait(Millis::minutes(1));
     [3, 0].into_iter().for_each(|town| bed.meet(border, town));
     tour(&mut bed, hills, &[0, 1, 2]);
     // An earlier release deleted its note when it asked, and no release makes one before the fleet is divided.

@@ -18,7 +18,7 @@ use super::origins::Origins;
 use super::receipt_requests::ReceiptRequests;
 use super::routes::{RouteTable, Routes};
 use super::{AskDetails, Audience, Audiences, Districts};
-use crate::bodies::{Answers, BodyStore, FetchRequests};
+use crate::bodies::{Addenda, Answers, BodyStore, FetchRequests};
 use crate::context::Context;
 use crate::custody::Standing;
 use crate::custody::holdings::{BodyRange, Lane};
@@ -140,6 +140,11 @@ impl Scoping {
         self.routes.audience(districts.own(), other)
     }
 
+    /// The district in which a body was placed. Nothing in a fleet of one district.
+    pub fn origin_of(&self, membership: &Membership, body: UpdateId) -> Option<DistrictId> {
+        self.origins.of(membership, body).filter(|_| membership.is_divided())
+    }
+
     /// Decides where each of this device's asks goes. The bodies of a district that is short of shelters may be anywhere.
     pub fn address_asks(
         &mut self,
@@ -236,12 +241,12 @@ impl Scoping {
         districts: &Districts,
         membership: &Membership,
         log: &IndexedLog,
-        body_store: &BodyStore,
-        answers: &Answers,
+        (body_store, answers, addenda): (&BodyStore, &Answers, &Addenda),
     ) -> BTreeSet<RecordId> {
         if districts.me.role == Role::Shelter {
-            let origin = &|body| self.origins.of(membership, body);
-            self.completion.review(cx, Sources { log, body_store, answers, home: districts.own(), origin });
+            let origin = &|body| self.origins.of(membership, body).filter(|_| membership.is_divided());
+            let (home, lag) = (districts.own(), addenda.lag(cx.now));
+            self.completion.review(cx, Sources { log, body_store, answers, home, origin, lag });
         }
         self.completion.wanted()
     }

@@ -3,7 +3,9 @@
 mod later_shelters;
 #[cfg(test)]
 mod map_tests;
+mod redundancy;
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -228,11 +230,14 @@ impl Replica {
         if is_own || pin.0.is_about_the_membership() || self.fits(Use::Notice, notice.bytes() as u64) {
             GossipState::save(&mut *self.cx.disk, &notice);
         }
+        let mut receipts = None;
         if let Content::Holdings(after) = &content
             && pin.1 != self.me.device
         {
             let before = self.gossip.volumes_of(pin.1).find(|&(volume, _)| volume == pin);
-            self.body_store.note_receipt(before.map_or(&Holdings::default(), |(_, before)| before), after);
+            let before = before.map_or_else(Holdings::default, |(_, before)| before.clone());
+            self.body_store.note_receipt(&before, after);
+            receipts = Some((before, after.clone()));
         } else if pin.0.is_about_the_membership() {
             self.body_store.note_all_changed();
         }
@@ -252,7 +257,24 @@ impl Replica {
                 }
             }
         } else {
-            self.exchanges.values_mut().for_each(|exchange| _ = exchange.notices_due.insert(pin));
+            let can_wait = LazyCell::new(|| {
+                receipts.is_some_and(|(before, after)| {
+                    redundancy::proves_nothing_new(&self.gossip, &self.membership, pin.1, &before, &after)
+                })
+            });
+            for (&id, exchange) in self.exchanges.iter_mut() {
+                let is_remote = self.links.peer(id).is_some_and(|it| it.role == Role::Shelter && it.bond == Bond::Far);
+                if is_remote && self.me.role == Role::Shelter && *can_wait {
+                    exchange.has_receipts_withheld = true;
+                } else {
+                    exchange.notices_due.insert(pin);
+                }
+            }
+        }
+        for exchange in self.exchanges.values_mut().filter(|_| is_setback) {
+            if std::mem::take(&mut exchange.has_receipts_withheld) {
+                exchange.notices_due.extend(self.gossip.versions(false).into_keys());
+            }
         }
         if pin.0.is_about_the_membership() && self.waits_after_repair() {
             // The device that it was waiting for may have been declared lost.

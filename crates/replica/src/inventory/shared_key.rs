@@ -3,6 +3,7 @@
 use floodline_record::{RecordId, UpdateId};
 
 use super::CopyKind;
+use crate::bodies::addenda::Address;
 use crate::link::message::Load;
 use crate::storage::rows::{decode, encode};
 use crate::sync::transit;
@@ -19,9 +20,11 @@ pub(crate) enum SharedKey {
     /// The camps to which a body is being pushed.
     Labels(UpdateId),
     Transit(transit::Key),
+    Addendum(Address),
 }
 
 impl SharedKey {
+    pub const ADDENDA: &[u8] = &[0xfb];
     pub const PASSAGES: &[u8] = &[0xfc];
     /// `Reporters` start with this too. One of those can be as long as a second copy's key, but its row does not decode as one.
     pub const SECOND_COPIES: &[u8] = &[0xfd];
@@ -35,6 +38,7 @@ impl SharedKey {
             Self::SecondCopy(id) => [Self::SECOND_COPIES, &id.to_key()].concat(),
             Self::Reporters(report) => [Self::SECOND_COPIES, &encode(&report)].concat(),
             Self::Labels(id) => [Self::LABELS, &encode(&id)].concat(),
+            Self::Addendum(address) => [Self::ADDENDA, &encode(&address)].concat(),
             Self::Transit(key) => [Self::TRANSIT, &encode(&key)].concat(),
         }
     }
@@ -46,6 +50,7 @@ impl SharedKey {
                 None => decode(rest).map(Self::Reporters),
             },
             (Self::PASSAGES, rest) => decode(rest).map(Self::Passage),
+            (Self::ADDENDA, rest) => decode(rest).map(Self::Addendum),
             (Self::LABELS, rest) => decode(rest).map(Self::Labels),
             (Self::TRANSIT, rest) => decode(rest).map(Self::Transit),
             _ => decode(key).map(Self::Answer),
@@ -69,6 +74,7 @@ impl SharedKey {
                 Load::Report(..) => None,
                 // These are never kept as answers.
                 Load::Segment(_) | Load::Bundle(_) | Load::Relayed(_) | Load::Pushed(_) | Load::Delta(_) => None,
+                Load::Addendum(_) => None,
             },
             Self::SecondCopy(_) => Some(CopyKind::SecondCopy),
             Self::Transit(key) => match key {
@@ -81,6 +87,8 @@ impl SharedKey {
                 | transit::Key::Whereabouts(_)
                 | transit::Key::Holders(_) => None,
             },
+            // A shelter made it from a bundle that it keeps for good.
+            Self::Addendum(_) => None,
             Self::Passage(_) | Self::Reporters(_) | Self::Labels(_) => None,
         }
     }

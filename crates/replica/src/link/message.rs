@@ -8,7 +8,9 @@ use std::sync::Arc;
 use floodline_api::{EntryId, HeldBack, Links, List, Marks, Scope, Search};
 use floodline_context::time::ClockReading;
 use floodline_fleet::{Certificate, Signature};
-use floodline_record::{Body, DeviceId, Digest, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
+use floodline_record::{
+    Body, DeviceId, Digest, Record, RecordId, Timestamp, Update, UpdateId, deflate, deflate_quickly, inflate,
+};
 use serde::{Deserialize, Serialize};
 
 use super::tunnel::Tunnel;
@@ -68,6 +70,8 @@ pub(crate) enum Message {
 
 /// A shorter message gains too little from packing. A longer one has more than a write in it.
 const PACKABLE_BYTES: RangeInclusive<usize> = 4 << 10..=128 << 10;
+/// A list names the same few streams or writers again and again, and so gains sooner.
+const SHORTEST_PACKED_LIST: usize = 160;
 
 impl Message {
     /// As it is, unless that would be longer.
@@ -75,6 +79,22 @@ impl Message {
         let plain = encode(&self);
         let packed = PACKABLE_BYTES.contains(&plain.len()).then(|| deflate(&plain));
         packed.filter(|packed| packed.len() < plain.len()).map_or(self, Self::Packed)
+    }
+
+    /// The bytes to send outside a camp, where lists of ids are worth compressing however short they are.
+    pub fn for_a_contact(&self) -> Vec<u8> {
+        use SyncMessage::{Follow, Have, Join, Offer, Push, Recall, Unsettled, Want};
+        let plain = encode(self);
+        let is_a_list = match self {
+            Self::Exchange(message) => matches!(
+                message,
+                Join { .. } | Recall(_) | Follow(_) | Have(_) | Offer { .. } | Want(..) | Push(_) | Unsettled(..)
+            ),
+            other => matches!(other, Self::Notice(_) | Self::Notices(_) | Self::MembershipVersions(_)),
+        };
+        let is_packable = is_a_list && (SHORTEST_PACKED_LIST..=*PACKABLE_BYTES.end()).contains(&plain.len());
+        let packed = is_packable.then(|| encode(&Self::Packed(deflate_quickly(&plain))));
+        packed.filter(|packed| packed.len() < plain.len()).unwrap_or(plain)
     }
 
     /// Undoes one packing, and no more.
@@ -216,8 +236,9 @@ pub(crate) enum SyncMessage {
         early: bool,
     },
     Push(PushMessage),
-    /// Indexes into the last offer, each with the bytes of it that I already have.
-    Want(Vec<(u16, Option<Prefix>)>),
+    /// Indexes into the last offer, each with the bytes of it that I already have. Then those of the unhurried loads
+    /// that I have whole, and need not be offered again.
+    Want(Vec<(u16, Option<Prefix>)>, Vec<u16>),
     /// I have these spans only through editions, so send their segments ahead of their bundles. A `Want` comes next.
     WantSegments(Vec<Span>),
     /// Offer me at most this many bytes of this end of a bundle that is too large for me. A `Want` comes next.
@@ -310,6 +331,8 @@ pub(crate) enum Load {
     Pushed(u32),
     /// A segment that is coded against the earlier ones of its stream.
     Delta(Span),
+    /// The texts of one bundle that belong to another district's records.
+    Addendum(crate::bodies::addenda::Address),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -330,6 +353,13 @@ pub(crate) struct Prefix {
 /// A light bundle of edits that is this old goes ahead of the backlog of other bundles.
 const EDITS_OVERDUE_HOURS: u8 = 36;
 
+/// An addendum is the only copy that is making its texts' records whole. It goes after pressing pushes and any bundle's
+/// first hand-over, but ahead of the spare copies of a young bundle.
+const ADDENDUM_STEP: u32 = 11;
+
+/// Among bundles that lack custody, those up to this size go first, since one large one can take a short pass whole.
+const QUICK_BYTES: u32 = 1 << 10;
+
 /// Why a load should cross a link, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Urgency {
@@ -337,8 +367,6 @@ pub(crate) enum Urgency {
     Custody,
     /// Somebody is waiting for it.
     Asked,
-    /// A shelter has asked for it by itself, to make a record whole.
-    Completion,
     /// No copy has left the camp, or none with so good a carrier. The carrier is charged with it.
     Departure,
     /// It brings the bundle to one more site of its three.
@@ -349,6 +377,9 @@ pub(crate) enum Urgency {
     Spare,
     /// It is lasting already, and makes records whole at more shelters.
     Spread,
+    /// A shelter has asked for it by itself, to make a record whole. It comes last because it is flooded singly, at several
+    /// times the cost of the same text in a bundle or an addendum that may be on its way.
+    Completion,
 }
 
 impl Urgency {
@@ -374,6 +405,11 @@ impl Offer {
         Self { urgency, load, bytes, age: 0, copies: 0 }
     }
 
+    /// Whether it earns no receipt, and nobody is waiting for it.
+    pub fn is_unhurried(&self) -> bool {
+        self.urgency == Urgency::Completion || matches!(self.load, Load::Addendum(_))
+    }
+
     /// Lowest first. On the way to lasting, age makes up for urgency, so that a backlog leaves no bundle behind.
     /// The steps are coarse, since the two directions of a link take turns whenever the rank changes.
     pub fn rank(&self) -> (Urgency, Reverse<u32>) {
@@ -382,12 +418,16 @@ impl Offer {
         if is_light && self.age >= EDITS_OVERDUE_HOURS && self.urgency >= Urgency::Departure {
             return (Urgency::Departure, Reverse(u32::MAX));
         }
+        if let Load::Addendum(_) = self.load {
+            return (Urgency::Departure, Reverse(ADDENDUM_STEP));
+        }
         let weight = match self.urgency {
             Urgency::Departure => 16,
             Urgency::Delivery => 8,
             Urgency::Race => 3,
             Urgency::Spare => 1,
-            Urgency::Custody | Urgency::Asked | Urgency::Completion | Urgency::Spread => {
+            Urgency::Custody => return (self.urgency, Reverse((self.bytes <= QUICK_BYTES).into())),
+            Urgency::Asked | Urgency::Completion | Urgency::Spread => {
                 return (self.urgency, Reverse(0));
             }
         };

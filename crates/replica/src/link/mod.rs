@@ -107,6 +107,11 @@ pub(crate) struct Link {
 }
 
 impl Link {
+    fn queue(&mut self, message: &Message) {
+        let is_in_camp = self.peer.as_ref().is_none_or(|peer| peer.bond == Bond::Camp);
+        self.channel.send(&if is_in_camp { encode(message) } else { message.for_a_contact() });
+    }
+
     /// Whether part of a message has come. On a slow radio, a batch of writes takes many seconds.
     pub fn is_within_a_message(&self) -> bool {
         self.channel.wasted() > 0
@@ -162,7 +167,7 @@ impl Links {
         if to == LOCAL {
             self.loopback.push_back(message.into());
         } else if let Some(link) = self.open.get_mut(&to) {
-            link.channel.send(&encode(&message.into()));
+            link.queue(&message.into());
             link.listening_since = None;
             self.sendable.insert(to);
             if link.channel.queued() > MAX_QUEUED_BYTES {
@@ -259,7 +264,7 @@ impl Replica {
                 && let Some(message) = self.next_in_turn(id)
                 && let Some(link) = self.links.get_mut(&id)
             {
-                link.channel.send(&encode(&message));
+                link.queue(&message);
             }
             let (before, Some(link)) = (out.len(), self.links.get_mut(&id)) else { break };
             let allowed = link.pacer.as_ref().map_or(room, |pacer| before + pacer.allowance(self.cx.now));

@@ -120,15 +120,17 @@ impl Loading {
         if self.expected.len() > MAX_EXPECTED { Err(Fault::Overloaded) } else { Ok(()) }
     }
 
-    pub fn take_want(&mut self, wanted: &[(u16, Option<Prefix>)]) -> Result<(), Fault> {
-        let offers = self.unanswered.take().filter(|offers| wanted.len() <= offers.len()).ok_or(Fault::OutOfTurn)?;
+    /// Returns the loads that the peer `had` already.
+    pub fn take_want(&mut self, wanted: &[(u16, Option<Prefix>)], had: &[u16]) -> Result<Vec<Load>, Fault> {
+        let offers =
+            self.unanswered.take().filter(|it| wanted.len() + had.len() <= it.len()).ok_or(Fault::OutOfTurn)?;
         for &(index, prefix) in wanted {
             let offer = *offers.get(usize::from(index)).ok_or(Fault::Garbled)?;
             self.early_bytes += if self.has_offered { 0 } else { u64::from(offer.bytes) };
             self.wanted.push_back((offer, prefix));
         }
         self.wanted.make_contiguous().sort_by_key(|(offer, _)| offer.rank());
-        Ok(())
+        had.iter().map(|&index| offers.get(usize::from(index)).map(|offer| offer.load).ok_or(Fault::Garbled)).collect()
     }
 
     pub fn enclose(&mut self, log: &Log, relay: &MemoryRelay, spans: &[Span]) -> Result<(), Fault> {
@@ -280,6 +282,10 @@ impl Exchanges {
         self.get_mut(&id).map(|exchange| &mut exchange.loading.queue)
     }
 
+    pub(crate) fn pushing(&self, id: LinkId) -> Option<&PushLink> {
+        self.get(&id).map(|exchange| &exchange.loading.pushing)
+    }
+
     pub(super) fn announce_unasked(&mut self, id: LinkId) -> Option<Message> {
         let loading = &mut self.get_mut(&id)?.loading;
         Some(SyncMessage::Unasked(loading.unasked.announce(&mut loading.offered)?).into())
@@ -427,13 +433,14 @@ impl Replica {
         let Some(Exchange { loading, confirmed, overdue, .. }) = self.exchanges.get_mut(&id) else {
             return Vec::new();
         };
-        offers.sort_by_key(|offer| !offer.urgency.is_answer());
+        offers.retain(|offer| !offer.is_unhurried());
+        offers.sort_by_key(|offer| offer.urgency != Urgency::Asked);
         let mut bytes = loading.early_bytes;
         offers.retain(|offer| {
             let allowed = match offer.urgency {
                 Urgency::Custody if offer.age >= CUSTODY_OVERDUE_HOURS => CUSTODY_OVERDUE_BYTES,
                 _ if *overdue => OVERDUE_BYTES,
-                Urgency::Asked | Urgency::Completion => EARLY_BYTES,
+                Urgency::Asked => EARLY_BYTES,
                 _ => return false,
             };
             let possible = !matches!(offer.load, Load::Bundle(body_range) if !confirmed.has(body_range.span));
@@ -450,6 +457,7 @@ impl Replica {
         let loading = &self.exchanges[&id].loading;
         let queued = loading.queued_bytes() >= loading.offer_bytes() / 4;
         let mut offers = if queued { self.answers_for(id) } else { self.offers_for(id, MAX_OFFERS + 1) };
+        offers.retain(|offer| !(queued && offer.is_unhurried()));
         if let Some(peer) = self.links.peer(id).filter(|_| self.exchanges[&id].is_on_route) {
             self.memory_relay.offer(peer, &mut offers);
         }
@@ -458,7 +466,7 @@ impl Replica {
         offers.retain(|offer| !loading.offered.contains(&offer.load));
         let mut room = loading.offer_bytes().saturating_sub(loading.queued_bytes());
         let fit = offers.iter().take(MAX_OFFERS).take_while(|offer| {
-            let fits = room > 0 || offer.urgency <= Urgency::Completion;
+            let fits = room > 0 || offer.urgency <= Urgency::Asked;
             room = room.saturating_sub(offer.bytes.into());
             fits
         });
@@ -489,6 +497,7 @@ impl Replica {
         let known = (&self.gossip, &self.membership, &self.districts);
         let delivered = carrying.map(|(it, peer)| it.owed_receipts.answer(known, peer, &offers)).unwrap_or_default();
         let (mut wanted, mut expected, mut segments) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let mut had = Vec::new();
         let takes_segments = self.exchanges[&id].following.is_some();
         let is_on_route = self.exchanges[&id].is_on_route;
         let is_expected = |segment| self.exchanges.expects_bundle_in(segment);
@@ -538,9 +547,20 @@ impl Replica {
             let relays = relays || in_memory || (brings_custody_proof && self.fits(Use::Notice, 0));
             let is_of_use = || (segment.is_some() || self.lacks(offer.load)) && !would_evict(self, offer);
             if !(relays || is_of_use()) {
+                let is_here = || match offer.load {
+                    Load::Body(body) => self.answers.has_body(body) || self.body_store.has_body(&*self.cx.disk, body),
+                    load => !self.lacks(load),
+                };
+                if let Some(peer) = self.links.peer(id)
+                    && offer.is_unhurried()
+                    && is_here()
+                {
+                    self.peer_copies.note(self.cx.now, peer.device, offer.load);
+                    had.push(index as u16);
+                }
                 continue;
             }
-            if must_defer && offer.urgency > Urgency::Completion {
+            if must_defer && offer.urgency > Urgency::Asked {
                 self.exchanges.entry(id).and_modify(|it| it.loading.is_deferred = true);
                 continue;
             }
@@ -551,6 +571,10 @@ impl Replica {
             let has_room = match relays {
                 true => true,
                 false if is_answer(&offer) => self.make_room_for_answer(&mut share, offer, promised).is_some(),
+                false if matches!(offer.load, Load::Addendum(_)) => {
+                    let budget = self.budget();
+                    self.addenda.make_room(&mut *self.cx.disk, self.me.role, budget, promised + u64::from(offer.bytes))
+                }
                 false => {
                     self.make_room_for_offer(offer, promised) || (promised == 0 && self.would_keep_part(offer.load))
                 }
@@ -614,7 +638,7 @@ impl Replica {
         if !segments.is_empty() {
             self.send(id, SyncMessage::WantSegments(Vec::from_iter(segments)));
         }
-        self.send(id, SyncMessage::Want(wanted));
+        self.send(id, SyncMessage::Want(wanted, had));
     }
 
     /// Whether this hub declines a member's offer, because the camp has enough copies. If it must take the bundle all the
@@ -675,12 +699,13 @@ impl Replica {
     }
 
     fn refuse_load(&mut self, id: LinkId, offer: Offer) {
-        self.tally.refused_carries += u64::from(offer.urgency < Urgency::Spare);
+        let is_pressing = offer.urgency < Urgency::Spare || offer.urgency.is_answer();
+        self.tally.refused_carries += u64::from(is_pressing);
         // A hub between two routes gets room for this once the vehicle has taken what was waiting for it.
         let may_swap = offer.urgency == Urgency::Spread
             && self.exchanges[&id].bond == Bond::Far
             && self.body_store.bundles.values().any(|manifest| manifest.is_passing_through(self.cx.now));
-        if offer.urgency < Urgency::Spare || may_swap {
+        if is_pressing || may_swap {
             let room = self.cx.disk.room();
             self.exchanges.entry(id).and_modify(|exchange| exchange.loading.refused_with = Some(room));
         }
@@ -719,6 +744,7 @@ impl Replica {
             Load::Bundle(body_range) if self.transit.awaits_receipts(body_range, self.cx.now) => false,
             Load::Bundle(body_range) => self.log.retains(body_range.span) && !self.body_store.held().covers(body_range),
             Load::Body(_) | Load::Report(..) => self.lacks_answer(load),
+            Load::Addendum(address) => !self.addenda.has_had(address),
             Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Pushed(_) => false,
         }
     }
@@ -749,6 +775,7 @@ impl Replica {
                 self.transit.send_bundle(&*self.cx.disk, body_range)
             }
             Load::Bundle(body_range) => self.cx.disk.get(Table::Bundles, &encode(&body_range)),
+            Load::Addendum(address) => self.addenda.row(&*self.cx.disk, address),
             _ => sender!(self).pack(load),
         };
         match bytes.or_else(|| self.memory_relay.send(load)) {
@@ -774,6 +801,20 @@ impl Replica {
         let offer = exchange.loading.expected.remove(&load).ok_or(Fault::OutOfTurn)?;
         exchange.loading.offered.insert(load);
         let offer = Offer { bytes: bytes.len() as u32, ..offer };
+        if let Some(peer) = self.links.peer(id).filter(|_| offer.is_unhurried()) {
+            self.peer_copies.note(self.cx.now, peer.device, load);
+        }
+        if let Load::Addendum(address) = load {
+            let budget = self.budget();
+            let is_new = self.addenda.make_room(&mut *self.cx.disk, self.me.role, budget, offer.bytes.into())
+                && self.addenda.take(parts!(self), address, offer.age, bytes)?;
+            if is_new {
+                self.send(id, SyncMessage::Got(load));
+                self.exchanges.invalidate_offers();
+                self.fetch_requests.review_soon(&mut self.cx);
+            }
+            return Ok(is_new);
+        }
         if matches!(load, Load::Body(_) | Load::Report(..)) {
             let ((row, custody_proof), was_lacked) = (custody_proof::split(bytes)?, self.lacks(load));
             if !self.receive_answer(offer, row, custody_proof)? {
@@ -789,7 +830,8 @@ impl Replica {
             self.cx.timers.set(Timer::MakeRoom, self.cx.now + make_room_after(self.has_room_to_spare()));
             return Ok(was_lacked);
         }
-        let (is_on_route, holders) = (exchange.is_on_route, (&self.gossip, &self.membership, &self.body_store));
+        let (is_on_route, holders) =
+            (self.exchanges[&id].is_on_route, (&self.gossip, &self.membership, &self.body_store));
         let in_memory = is_on_route && self.memory_relay.wants(&*self.cx.disk, holders, || self.budget(), offer, 0);
         if let Some(peer) = self.links.peer(id).filter(|_| in_memory) {
             self.memory_relay.put(&self.cx, &self.log, peer.device, offer, bytes);
@@ -872,7 +914,13 @@ impl Replica {
     }
 
     pub(super) fn note_got(&mut self, id: LinkId, load: Load) {
-        if let Load::Pushed(batch) = load {
+        let is_spare = matches!(load, Load::Body(_) | Load::Addendum(_)) && self.exchanges.has_offered(id, load);
+        if let Some(peer) = self.links.peer(id).filter(|_| is_spare) {
+            self.peer_copies.note(self.cx.now, peer.device, load);
+        }
+        if let Load::Addendum(address) = load {
+            self.addenda.note_passed_on(address);
+        } else if let Load::Pushed(batch) = load {
             let parts = parts!(self);
             if let Some((exchange, peer)) = self.exchanges.get_mut(&id).zip(self.links.peer(id)) {
                 self.pushes.note_got(parts, &mut exchange.loading.pushing, peer, batch);

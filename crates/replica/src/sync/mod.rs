@@ -143,6 +143,8 @@ pub(crate) struct Exchange {
     /// The peer's versions of notices, once it has joined.
     pub their_notices: Option<Versions>,
     pub notices_due: BTreeSet<NoticeKey>,
+    /// Some receipts were not made due, since they proved nothing new.
+    pub has_receipts_withheld: bool,
     /// Receipts that the peer has asked for, though they are not meant for its district.
     proofs_wanted: BTreeSet<NoticeKey>,
     owed_receipts: OwedReceipts,
@@ -397,6 +399,7 @@ impl Replica {
             paused: None,
             their_notices: None,
             notices_due: BTreeSet::new(),
+            has_receipts_withheld: false,
             proofs_wanted: BTreeSet::new(),
             owed_receipts: OwedReceipts::default(),
             drained: false,
@@ -775,7 +778,12 @@ impl Replica {
             SyncMessage::Unasked(offer) if exchange.bond == Bond::Far => exchange.loading.expect_unasked(offer)?,
             SyncMessage::Unasked(_) => return Err(Fault::OutOfTurn),
             SyncMessage::Push(message) => exchange.loading.pushing.receive(message)?,
-            SyncMessage::Want(wanted) => exchange.loading.take_want(&wanted)?,
+            SyncMessage::Want(wanted, had) => {
+                let peer = self.links.peer(id).ok_or(Fault::OutOfTurn)?.device;
+                for load in exchange.loading.take_want(&wanted, &had)? {
+                    self.peer_copies.note(self.cx.now, peer, load);
+                }
+            }
             SyncMessage::WantSegments(spans) => exchange.loading.enclose(&self.log, &self.memory_relay, &spans)?,
             SyncMessage::OfferAfresh => {
                 exchange.loading.start_afresh();
@@ -960,7 +968,7 @@ impl Replica {
             }
             if exchange.ration.allows(link.sent + link.received) {
                 // Asks change all the time, and would leave no room for their answers if they went first.
-                let has_answer = urgency.is_some_and(Urgency::is_answer);
+                let has_answer = urgency == Some(Urgency::Asked);
                 let is_notices_turn = !has_answer && (is_overdue || self.has_asks_due(id));
                 let notice = if is_notices_turn { self.next_notice(id) } else { None };
                 if let Some(other) = notice.or_else(|| self.next_load(id)) {

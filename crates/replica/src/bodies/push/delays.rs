@@ -133,6 +133,13 @@ impl Delays {
         self.trim();
     }
 
+    /// Whether a peer expects to reach a district sooner than this device does.
+    pub fn is_further_than(&self, peer: &Advert, district: DistrictId) -> bool {
+        let goal = Goal::District(district);
+        let own = self.hours.get(&goal).map_or(u8::MAX, |hours| hours.round() as u8);
+        self.district != Some(district) && peer.0.get(&goal).is_some_and(|&theirs| theirs < own)
+    }
+
     /// `camp` is the one that this device is the hub of, if any.
     pub fn advert(&self, camp: Option<CampId>) -> Advert {
         let learnt = self.hours.iter().map(|(&goal, hours)| (goal, (hours.round() as u8).max(1)));

@@ -88,6 +88,8 @@ impl Offered {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Declined,
+    /// I had the label.
+    Held,
     /// The camp has it already.
     Delivered,
     /// I had the body, and have taken the label.
@@ -143,7 +145,7 @@ impl Batch {
 pub(crate) struct PushLink {
     inbox: VecDeque<PushMessage>,
     advertised: Option<Millis>,
-    peer_delays: Option<Advert>,
+    pub(super) peer_delays: Option<Advert>,
     /// The labels that have yet to be offered, by priority. It has all that had been added up to `queued_through`.
     queue: BinaryHeap<(i16, UpdateId, CampId)>,
     queued_through: u64,
@@ -279,7 +281,9 @@ impl Pushes {
         let mut delays = HashMap::<_, _, FixedState>::default();
         let mut queue = Vec::new();
         for (id, addressed) in self.labels.changed_since(link.queued_through) {
-            for &label in addressed.labels.iter().filter(|label| !label.is_delivered) {
+            for &label in
+                addressed.labels.iter().filter(|it| !it.is_delivered && !addressed.is_held_by(peer.device, it.camp))
+            {
                 let priority = if peer_camp == Some(label.camp) {
                     Some(i16::MAX - i16::from(label.doubt))
                 } else if peer.bond == Bond::Far {
@@ -358,7 +362,7 @@ impl Pushes {
                         Offered { copies: 0, hand_overs: offered.hand_overs.saturating_sub(1), ..offered },
                         false,
                     );
-                    Reply::Declined
+                    Reply::Held
                 }
                 _ if !(is_ours || self.labels.would_add(id, camp)) => Reply::Declined,
                 _ if !self.has_room(parts, expected + bytes) => Reply::Declined,
@@ -397,6 +401,7 @@ impl Pushes {
         for (offered, reply) in std::mem::take(&mut batch.labels).into_iter().zip(replies) {
             match reply {
                 Reply::Declined => {}
+                Reply::Held => self.labels.note_held_by(offered.id, offered.camp, peer.device),
                 Reply::Delivered => self.note_handed(parts, offered, true),
                 Reply::Taken => {
                     self.note_handed(parts, offered, parts.camp_served_by(peer.device) == Some(offered.camp))

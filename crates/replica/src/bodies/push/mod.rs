@@ -17,7 +17,7 @@ mod store;
 mod tests;
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::{CampId, Claims, Role};
+use floodline_fleet::{CampId, Claims, DistrictId, Role};
 use floodline_record::{DeviceId, Update, UpdateId};
 
 use self::delays::{Advert, Delays, Rule};
@@ -219,6 +219,11 @@ impl Pushes {
         let is_served = |camp| self.labels.get(id, camp).is_some() && camp_of(membership, receiver) != Some(camp);
         let mut askers = gossip.asks().iter().filter(|(_, asks)| asks.bodies.contains(&id));
         self.labels.of(id).is_some() && askers.all(|(&asker, _)| camp_of(membership, asker).is_some_and(is_served))
+    }
+
+    /// Whether the peer on a link is nearer to a district than this device is.
+    pub fn leads_to(&self, link: &PushLink, district: DistrictId) -> bool {
+        link.peer_delays.as_ref().is_some_and(|theirs| self.delays.is_further_than(theirs, district))
     }
 
     /// Whether the body has yet to reach some camp, or is waiting here for its family.

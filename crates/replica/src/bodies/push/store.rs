@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::CampId;
-use floodline_record::UpdateId;
+use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
@@ -14,6 +14,9 @@ use crate::version::Position;
 
 /// A common name matches reports from most camps. Its body goes only to this many, and the others have to ask.
 pub(super) const MAX_CAMPS: usize = 8;
+
+/// A device meets only a few others in a label's life.
+const MAX_HOLDERS: usize = 32;
 
 /// One destination of one body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,9 +46,16 @@ pub(super) struct Addressed {
     /// Where its update was placed, if that is known. A peer that has the segment there is not sent the writer's proof.
     #[serde(skip)]
     pub position: Option<Position>,
+    /// The labels that peers are known to hold, which are not offered to them again.
+    #[serde(skip)]
+    held_by: Vec<(CampId, DeviceId)>,
 }
 
 impl Addressed {
+    pub fn is_held_by(&self, peer: DeviceId, camp: CampId) -> bool {
+        self.held_by.contains(&(camp, peer))
+    }
+
     pub fn is_under_way(&self) -> bool {
         self.labels.iter().any(|label| !label.is_delivered)
     }
@@ -101,6 +111,7 @@ impl Labels {
             is_kept,
             change: 0,
             position: None,
+            held_by: Vec::new(),
         });
         self.expiries.remove(&(addressed.expires, id));
         self.changes.remove(&addressed.change);
@@ -126,6 +137,14 @@ impl Labels {
         }
         if !addressed.is_under_way() {
             self.changes.remove(&addressed.change);
+        }
+    }
+
+    pub fn note_held_by(&mut self, id: UpdateId, camp: CampId, peer: DeviceId) {
+        if let Some(it) =
+            self.bodies.get_mut(&id).filter(|it| it.held_by.len() < MAX_HOLDERS && !it.is_held_by(peer, camp))
+        {
+            it.held_by.push((camp, peer));
         }
     }
 

@@ -1,0 +1,117 @@
+//! A note on another district's record reaches that record's shelters unasked, and goes nowhere else.
+
+use floodline_fleet::Role::{Shelter, Truck};
+use floodline_record::RecordId;
+use serde_json::json;
+
+use super::addenda::Address;
+use super::push::parts;
+use crate::Millis;
+use crate::link::fault::Fault;
+use crate::link::message::{Load, Offer, Urgency};
+use crate::testbed::{Testbed, noise};
+
+const HOME: usize = 0;
+const ABROAD: usize = 1;
+const HOME_TRUCK: usize = 2;
+const FOREIGN_TRUCK: usize = 3;
+const TRUNK: usize = 4;
+const HOME_VILLAGE: usize = 5;
+
+/// A shelter has added a note to a record of another district's, and the trunk truck has just called there.
+fn noted() -> (Testbed, RecordId) {
+    let cast = [(Shelter, Some(0)), (Shelter, Some(1)), (Truck, Some(0)), (Truck, Some(1)), (Truck, None)];
+    let mut bed = Testbed::divided(&[&cast[..], &[0, 0, 1, 1].map(|district| (Shelter, Some(district)))].concat());
+    let record = bed.create(HOME, json!({"status": "alive", "text": noise(1, 300)}));
+    [(HOME_TRUCK, HOME), (HOME_TRUCK, HOME_VILLAGE), (TRUNK, HOME), (TRUNK, ABROAD)]
+        .into_iter()
+        .for_each(|(truck, stop)| bed.meet(truck, stop));
+    bed.edit(ABROAD, record, json!({"set": {"note": noise(2, 300)}}));
+    [FOREIGN_TRUCK, TRUNK].into_iter().for_each(|truck| bed.meet(truck, ABROAD));
+    (bed, record)
+}
+
+fn carried(bed: &Testbed, device: usize) -> Vec<Offer> {
+    let device = &bed.devices[device];
+    device.addenda.offers(device.cx.now, |_| true).collect()
+}
+
+fn address(bed: &Testbed, device: usize) -> Address {
+    let [Offer { load: Load::Addendum(address), .. }] = carried(bed, device)[..] else { panic!("not one addendum") };
+    address
+}
+
+#[test]
+fn a_note_reaches_every_shelter_of_its_records_district_unasked_though_its_carrier_restarts() {
+    let (mut bed, record) = noted();
+    assert!(carried(&bed, FOREIGN_TRUCK).is_empty(), "it went away from the border");
+    bed.restart(TRUNK, false);
+    [(TRUNK, HOME), (HOME_TRUCK, HOME), (HOME_TRUCK, HOME_VILLAGE)]
+        .into_iter()
+        .for_each(|(truck, stop)| bed.meet(truck, stop));
+    for shelter in [HOME, HOME_VILLAGE] {
+        assert_eq!(bed.read(shelter, record).unwrap().value("note"), Some(&noise(2, 300)));
+        assert!(bed.devices[shelter].gossip.asks().is_empty());
+    }
+}
+
+#[test]
+fn a_note_on_a_record_whose_create_has_not_come_goes_to_its_creators_district() {
+    let (mut bed, _) = noted();
+    let unheard_of = bed.create(HOME, json!({"text": noise(3, 300)}));
+    bed.edit(ABROAD, unheard_of, json!({"set": {"note": noise(4, 300)}}));
+    [(FOREIGN_TRUCK, ABROAD), (TRUNK, ABROAD), (TRUNK, HOME)]
+        .into_iter()
+        .for_each(|(truck, stop)| bed.meet(truck, stop));
+    assert_eq!(bed.read(HOME, unheard_of).unwrap().value("note"), Some(&noise(4, 300)));
+}
+
+#[test]
+fn a_shelter_asks_for_a_note_whose_addendum_was_lost() {
+    let (mut bed, record) = noted();
+    let load = Load::Addendum(address(&bed, TRUNK));
+    bed.skip(Millis::hours(241));
+    [TRUNK, ABROAD].into_iter().for_each(|device| bed.devices[device].drop_answers(false));
+    bed.meet(TRUNK, HOME);
+    assert!(carried(&bed, TRUNK).iter().all(|it| it.load != load));
+    assert_eq!(bed.read(HOME, record).unwrap().value("note"), None);
+    bed.skip(Millis::hours(50));
+    [HOME, ABROAD, HOME].into_iter().for_each(|town| bed.meet(TRUNK, town));
+    assert_eq!(bed.read(HOME, record).unwrap().value("note"), Some(&noise(2, 300)));
+}
+
+#[test]
+fn a_peer_that_has_an_addendum_is_not_offered_it_at_every_pass() {
+    let (mut bed, _) = noted();
+    let load = Load::Addendum(address(&bed, TRUNK));
+    bed.meet(TRUNK, HOME);
+    // The restart makes it forget who has what, so it offers the addendum once more.
+    bed.restart(TRUNK, false);
+    let offered = [(); 2].map(|()| {
+        let contact = bed.connect(TRUNK, HOME);
+        bed.run(contact, Millis::seconds(10), |_| false);
+        let was_offered = contact.0.iter().any(|&(device, link)| bed.devices[device].exchanges.has_offered(link, load));
+        bed.cut(contact);
+        was_offered
+    });
+    assert_eq!(offered, [true, false]);
+}
+
+#[test]
+fn an_addendum_that_a_carrier_has_altered_is_refused() {
+    let (mut bed, _) = noted();
+    let address = address(&bed, TRUNK);
+    let mut row = bed.devices[TRUNK].addenda.row(&*bed.devices[TRUNK].cx.disk, address).unwrap();
+    *row.last_mut().unwrap() ^= 1;
+    let home = &mut bed.devices[HOME];
+    assert_eq!(home.addenda.take(parts!(home), address, 0, &row), Err(Fault::Forged));
+    assert!(!home.addenda.has_had(address));
+}
+
+#[test]
+fn a_text_that_only_completes_a_record_goes_after_every_bundle_and_addendum() {
+    let load = Load::Body(Default::default());
+    let rank = |urgency| Offer::new(urgency, load, 1).rank();
+    let others = [Urgency::Custody, Urgency::Asked, Urgency::Departure, Urgency::Delivery, Urgency::Spread];
+    assert!(others.into_iter().all(|other| rank(other) < rank(Urgency::Completion)));
+}
