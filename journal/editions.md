@@ -1,5 +1,7 @@
 # Districts and editions
 
+[Cores](cores.md) have since replaced editions. This entry describes the earlier design.
+
 This entry records the ordering rules for editions, the model that tests them, where the product departs from the model, and what was measured.
 [The coding of an edition](edition-coding.md) has its own entry.
 

@@ -1,5 +1,7 @@
 # A stolen publisher cannot hide an edition
 
+[Cores](cores.md) have since replaced editions. This entry describes the earlier design.
+
 **The problem.** A witness stops a publisher from forging an update. But a publisher could have two sound editions signed for one position of its stream.
 A device that took the first never asked for the second, so one stolen laptop could hide any of its district's news from it. The promise allows that only if one ruling undoes it.
 
@@ -24,4 +26,4 @@ A stream of editions is therefore named after an alias of its publisher, from a 
 
 - A publisher has one stream for each witness in a run. A town with phones keeps one witness. A lone laptop has a stream for each vehicle that witnesses for it. The cost in bytes was not measured.
 - A name has 17 random bits in place of 32. If a publisher and its witness both lose their disks, and publish before either has caught up, each of their earlier streams has one chance in 131,072 of being used again.
-- Two stolen devices can still forge or hide news, and no ruling undoes that. [The threat model](../docs/threat-model.md#a-stolen-publisher) lists what remains.
+- Two stolen devices can still forge or hide news, and no ruling undoes that. [The threat model](../docs/threat-model.md#stolen-vouchers) lists what remains.

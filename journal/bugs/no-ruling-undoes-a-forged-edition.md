@@ -1,12 +1,14 @@
 # No ruling undoes what a publisher and its witness have forged
 
-Status: open
+Status: open, partly fixed
 
-**How it showed.** It is a stated limit. A stolen publisher and any second stolen device that the root key certified can forge or hide summaries for every other district. The forgery stands after both are revoked.
+**How it showed.** It was a stated limit. A stolen publisher and any second stolen device could forge summaries for every other district, and the forgery was shown as genuine after both were revoked.
 
-**Cause.** Other districts take an edition on those two signatures. Their logs then count its cut as received, so they never ask for the genuine segments, and would take them for repeats.
+**Cause.** Other districts took an edition on those two signatures, and nothing afterwards looked at who had signed. Flags went by an update's writer, whom the thieves could choose.
 
-**Fix.** None has been tried, for lack of time. [The account of the witness](../stolen-publisher.md#options) says why publishing the spans again is not enough. Dropping the edition is not either, since every later edition depends on it.
-A log would have to keep the edition's positions, take the genuine updates in their place, and rebuild each record that they touch.
+**Fix.** [Cores](../cores.md) have replaced editions, and a log remembers each core's two vouchers. Once both are revoked, a shelter lists the core's updates in a notice, and every device flags them as it flags a revoked writer's. Stored editions are treated alike.
 
-**Test.** `known_bug_a_ruling_undoes_what_a_publisher_and_its_witness_have_forged` in `crates/replica/src/editions/tests.rs` is expected to fail.
+**Still open.** The forged values are flagged, and not replaced by the genuine ones. The promise allows either. The flag covers each writer's updates from the first to the last that the pair vouched for, genuine ones included, and in their own district too.
+A genuine update whose id a forgery has taken stays hidden from the devices that took the forgery.
+
+**Tests.** `revoking_both_vouchers_flags_what_they_vouched_for_at_shelters_and_on_phones` and `revoking_a_publisher_and_its_witness_flags_their_stored_editions` in `crates/replica/src/districts/core_tests/theft.rs` pass. `known_bug_a_ruling_undoes_what_two_vouchers_have_forged` is expected to fail.

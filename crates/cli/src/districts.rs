@@ -192,8 +192,8 @@ pub fn summary(fleet: &Fleet, map: &DistrictMap) -> String {
         let camps = count(map.camps.values().filter(|camp| camp.district == id).count() as u64, "camp");
         let names = district.publishers.iter().filter_map(|device| Some(&*fleet.members.get(device)?.claims.name));
         let publishers = match names.collect::<Vec<_>>().join(", then ") {
-            names if names.is_empty() => "no shelter, so its news will take ten days longer".into(),
-            names => format!("published by {names}"),
+            names if names.is_empty() => "no shelter, so its texts will be kept in other districts".into(),
+            names => format!("overview published by {names}"),
         };
         [district.name.clone(), camps, publishers]
     }))

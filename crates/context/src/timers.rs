@@ -45,8 +45,6 @@ pub enum Timer {
     Review,
     /// A cache has been ahead of the log for a while.
     Parked,
-    /// An edition may be due, or a witness may have kept silent.
-    Editions,
     /// Fold a few more updates into the index.
     Fold,
     /// Learn another segment again, so that the later ones of its stream can cross as deltas.

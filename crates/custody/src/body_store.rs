@@ -353,6 +353,9 @@ impl BodyStore {
 
     /// Pledges the updates of a lot that have no body, and so are whole in the log. Returns whether there were any.
     pub fn store_bodiless(&mut self, disk: &mut dyn Disk, log: &Log, body_range: BodyRange, now: Millis) -> bool {
+        if !log.retains(body_range.span) {
+            return false;
+        }
         let (mut runs, mut is_open) = (Vec::<Span>::new(), false);
         log.visit(disk, body_range.span, |n, update| {
             match (Lane::of(update) == body_range.lane, &update.body, runs.last_mut()) {

@@ -54,7 +54,7 @@ pub enum Grounds<'a> {
     Summaries(&'a Sheltered, Span),
     /// The same disk keeps a pledged copy.
     Duplicate,
-    /// A shelter made it from what that shelter keeps for good: a report, the remains of a bundle, or an edition.
+    /// It was made from a copy that others answer for: a report, the remains of a bundle, or a core.
     Derived,
     /// A device of this role has a text to show or to pass to a reader. On a shelter, it makes a record whole.
     Cached(Role),

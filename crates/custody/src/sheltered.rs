@@ -27,7 +27,7 @@ pub struct Sheltered(Option<Positions>);
 struct Positions {
     /// Shelters at three sites have had these, with all their past.
     had: VersionVector,
-    /// In a divided fleet, they have these as segments. A shelter may have had another district's only in editions.
+    /// In a divided fleet, they have these as segments. A shelter may have had another district's only as cores.
     as_segments: Option<VersionVector>,
 }
 
@@ -113,7 +113,7 @@ impl Sheltered {
         self.0.as_ref().is_some_and(|it| it.had.has(span))
     }
 
-    /// The same, but an edition does not count. It never holds an update whole, as a segment does if there is no body.
+    /// The same, but a core does not count. It never holds an update whole, as a segment does if there is no body.
     pub fn has_segment(&self, span: Span) -> bool {
         self.0.as_ref().is_some_and(|it| it.as_segments.as_ref().unwrap_or(&it.had).has(span))
     }
@@ -130,30 +130,31 @@ impl Sheltered {
     ) -> Vec<Release<Offset>> {
         self.find(gossip, membership, log);
         let mut spare = Vec::new();
-        // Receipts speak of an edition only through the segments that depend on it, and a border carrier or a quiet district
-        // has none. So an edition may go, unless a later segment that is not yet safe depends on it.
+        // Receipts speak of a core only through the segments that depend on it, and a border carrier or a quiet district has
+        // none. So a core may go, unless a later segment that is not yet safe depends on it.
         let cuts = log.cuts();
-        let is_published = |span: Span| cuts.is_of_editions(span.stream) || cuts.covered(span.stream) >= span.last;
-        let is_exposed = |span| !is_published(span) && !self.has(span);
-        let last_exposed = log.items_from(0).rfind(|(_, item)| is_exposed(item.span)).map(|(offset, _)| offset);
-        for (offset, &Item { span, sealed, bytes, .. }) in log.items_from(0) {
+        let is_unsigned = |item: &Item| item.is_core() || cuts.is_of_editions(item.span.stream);
+        let is_exposed = |item: &Item| {
+            !is_unsigned(item)
+                && cuts.covered(item.span.stream) < item.span.last
+                && !self.has(item.span)
+                && !gossip.is_safe_elsewhere(membership, item.span, role)
+        };
+        let last_exposed = log.items_from(0).rfind(|(_, item)| is_exposed(item)).map(|(offset, _)| offset);
+        for (offset, item @ &Item { span, sealed, bytes, .. }) in log.items_from(0) {
             if excess == 0 || !sealed {
                 break;
             }
-            // A body that is held here is no use without its summary.
-            let is_spare_edition = Some(offset) > last_exposed && cuts.is_of_editions(span.stream);
+            let is_spare_core = is_unsigned(item) && (Some(offset) > last_exposed || self.has(span));
             let sheltered =
-                permit(offset, if is_spare_edition { Grounds::Derived } else { Grounds::Summaries(self, span) });
-            let release = sheltered.filter(|_| !body_store.has_any_of(span));
+                permit(offset, if is_spare_core { Grounds::Derived } else { Grounds::Summaries(self, span) });
+            // A body that is held here is no use without its summary.
+            let release = sheltered.filter(|_| item.is_core() || !body_store.has_any_of(span));
             if let Some(release) = release.or_else(|| gossip.release_span(offset, membership, span, role)) {
                 spare.push(release);
                 excess = excess.saturating_sub(bytes.into());
-            } else if !is_spare_edition
-                && !self.has(span)
-                && !log.floor().has(span)
-                && cuts.covered(span.stream) < span.last
-            {
-                // A published segment stays without holding up the rest. No receipt comes from a former district.
+            } else if !membership.is_divided() && !self.has(span) && !log.floor().has(span) {
+                // In a divided fleet it stays without holding up the rest, since no receipt comes from a former district.
                 break;
             }
         }

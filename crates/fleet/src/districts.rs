@@ -1,4 +1,4 @@
-//! The district map: which district each camp is in, where it is, and which shelters publish each district's news.
+//! The district map: which district each camp is in, where it is, and which shelters sum up each district for the others' overviews.
 //!
 //! The fleet's key signs the map apart from the certificates, so a running fleet can be divided without enrolling again.
 
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{CampId, Claims, Lineage, PublicKey, Role, SecretKey, Signature};
 
 const PURPOSE: &str = "district map";
-/// One active publisher and two standbys, so that a district is still heard after any two losses.
+/// So that a district's summary still reaches the others' overviews after any two losses.
 pub const PUBLISHERS: usize = 3;
 const EARTH_RADIUS_KM: f64 = 6371.0;
 
@@ -20,19 +20,11 @@ const EARTH_RADIUS_KM: f64 = 6371.0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DistrictId(pub u8);
 
-/// The number under which a publisher names its streams of editions. It lies between the founders' numbers and those of
+/// The number under which a publisher of an earlier release named its streams of editions. It lies between the founders' numbers and those of
 /// later devices, so no device has it, and nobody can sign an ordinary segment in such a stream.
 pub fn edition_alias(publisher: DeviceId) -> DeviceId {
     const FIRST: u32 = 1 << 19;
     DeviceId(FIRST + publisher.0 % FIRST)
-}
-
-/// How many low bits of its witness's number the name of a stream of editions holds. They tell 32,768 founders apart.
-pub const WITNESS_BITS: u32 = 15;
-
-/// Those bits. A publisher could have rival editions signed by two devices with one tag, so only one may witness under it.
-pub fn witness_tag(device: DeviceId) -> u32 {
-    device.0 % (1 << WITNESS_BITS)
 }
 
 /// A point on the earth, in millionths of a degree.
@@ -72,7 +64,8 @@ impl Position {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct District {
     pub name: String,
-    /// The shelters that may publish the district's editions. The first is active, and the others stand by in order.
+    /// The shelters that publish the district's summary for other districts' overviews. In earlier releases they also
+    /// published its news, as editions.
     pub publishers: Vec<DeviceId>,
     /// Publishers under earlier maps, whose editions remain valid.
     pub former_publishers: BTreeSet<DeviceId>,

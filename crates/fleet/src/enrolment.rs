@@ -10,13 +10,11 @@ use serde::{Deserialize, Serialize};
 use crate::delegation::{SHARES, SPLIT};
 use crate::{
     CampId, Certificate, Claims, Delegation, DelegationError, DistrictMap, Lineage, Members, PublicKey, Role,
-    SecretKey, Signature, SignedMap, witness_tag,
+    SecretKey, Signature, SignedMap,
 };
 
 /// The numbers of devices that are enrolled after the founders. Volunteers have the numbers above these.
 const LATER_NUMBERS: Range<u32> = 1 << 20..1 << 31;
-/// How many numbers a later device passes over because their witness tags are taken. A huge fleet may have no tag free.
-const DRAWS_FOR_A_TAG: usize = 64;
 /// The numbers of camps that are added after the founders' camps.
 const LATER_CAMPS: Range<u32> = 1 << 16..u32::MAX;
 /// Those that earlier releases drew for them.
@@ -273,15 +271,13 @@ impl Authority {
             return DeviceId(self.fleet.members.len() as u32 + 1);
         }
         let mut draws = blake3::Hasher::new_derive_key("floodline 1 device number").update(seed).finalize_xof();
-        let numbers = std::iter::repeat_with(|| {
+        let mut numbers = std::iter::repeat_with(|| {
             let mut bytes = [0; 4];
             draws.fill(&mut bytes);
             DeviceId(u32::from_le_bytes(bytes))
         });
         let members = &self.fleet.members;
-        let mut free = numbers.filter(|it| LATER_NUMBERS.contains(&it.0) && !members.contains_key(it)).enumerate();
-        let has_own_tag = |device| members.keys().all(|&member| witness_tag(member) != witness_tag(device));
-        free.find(|&(draw, device)| draw == DRAWS_FOR_A_TAG || has_own_tag(device)).expect("the draws never end").1
+        numbers.find(|it| LATER_NUMBERS.contains(&it.0) && !members.contains_key(it)).expect("the draws never end")
     }
 
     fn admit(&mut self, applicant: Applicant) -> (Certificate, SecretKey) {
@@ -320,18 +316,6 @@ impl Authority {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn devices_that_one_key_enrols_later_have_different_witness_tags() {
-        let truck = |n: u32| {
-            let seed = *blake3::hash(&n.to_le_bytes()).as_bytes();
-            Applicant { name: format!("truck-{n}"), role: Role::Truck, camp: None, seed }
-        };
-        let mut authority = Authority::found("valley", Timestamp(0), [255; 32]);
-        authority.enrol((0..400).map(truck));
-        authority.enrol((400..1000).map(truck));
-        assert_eq!(BTreeSet::from_iter(authority.fleet.members.keys().copied().map(witness_tag)).len(), 1000);
-    }
 
     fn laptop(camp: &str) -> Applicant {
         let seed = *blake3::hash(camp.as_bytes()).as_bytes();

@@ -11,8 +11,7 @@ mod members;
 pub use certificate::{CampId, Certificate, Claims, Role, UnknownRole, are_alike, is_good_name, letters};
 pub use delegation::{Delegation, DelegationError, Volunteer};
 pub use districts::{
-    District, DistrictId, DistrictMap, MappedCamp, PUBLISHERS, Position, SignedMap, TooManyDistricts, WITNESS_BITS,
-    edition_alias, witness_tag,
+    District, DistrictId, DistrictMap, MappedCamp, PUBLISHERS, Position, SignedMap, TooManyDistricts, edition_alias,
 };
 pub use enrolment::{Applicant, Authority, Enrolment, Fleet, is_drawn_from, later_camp_number};
 pub use keys::{PublicKey, SecretKey, Signature};

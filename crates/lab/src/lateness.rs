@@ -50,12 +50,12 @@ struct Network<'a> {
     hops_from: Vec<Vec<Hop>>,
 }
 
-/// When each place first had one summary on a disk: in any form, and in an edition.
+/// When each place first had one summary on a disk: in any form, and as a core.
 struct Travels {
     origin: PlaceNo,
     written: Time,
     held: Vec<Time>,
-    published: Vec<Time>,
+    as_core: Vec<Time>,
 }
 
 /// A contact that did not carry a summary, and so delayed it.
@@ -147,12 +147,12 @@ impl<'a> Network<'a> {
                 What::Disk { gained, .. } => {
                     for &(number, piece) in gained.iter().flat_map(|&row| &rows[row as usize]) {
                         let origin = camps[device].unwrap_or(device);
-                        let start = || Travels { origin, written: at, held: never.clone(), published: never.clone() };
+                        let start = || Travels { origin, written: at, held: never.clone(), as_core: never.clone() };
                         let travels = all.entry(number).or_insert_with(start);
                         for place in [device, origin] {
                             travels.held[place] = travels.held[place].min(at);
                             if piece.in_edition {
-                                travels.published[place] = travels.published[place].min(at);
+                                travels.as_core[place] = travels.as_core[place].min(at);
                             }
                         }
                     }
@@ -217,7 +217,7 @@ impl<'a> Network<'a> {
                 _ => format!("border {kind}"),
             }
         });
-        let form = if travels.published[hop.from] <= hop.end { "in an edition" } else { "unpublished" };
+        let form = if travels.as_core[hop.from] <= hop.end { "as a core" } else { "whole" };
         format!("{from} to {to}, {form}, {}", if hop.load >= FULL { "contact full" } else { "room to spare" })
     }
 }
@@ -306,6 +306,6 @@ mod tests {
         let Lateness(journeys) = Lateness::explain(&scenario, &witness.history(), &outcome.contact_bytes, 10, 10);
         let misses: Vec<_> =
             journeys.iter().flat_map(|it| &it.misses).map(|it| (&*it.link, it.cost, &*it.cause)).collect();
-        assert_eq!(misses, [("t0 to south", Time::hours(5), "vehicle to shelter, unpublished, contact full")]);
+        assert_eq!(misses, [("t0 to south", Time::hours(5), "vehicle to shelter, whole, contact full")]);
     }
 }

@@ -57,8 +57,9 @@ impl Log {
 
     /// The offset of the item that ends the stream. Nothing, which sorts first, if that is below the floor.
     fn last_grew(&self, stream: Stream) -> Option<Offset> {
-        let offset = self.by_end.get(&Position { stream, n: self.vector.get(stream) }).copied();
-        offset.filter(|offset| !self.items[offset].is_put_back())
+        let end = Position { stream, n: self.vector.get(stream) };
+        let offsets = [&self.by_end, &self.cores].into_iter().filter_map(|by_end| by_end.get(&end).copied());
+        offsets.into_iter().find(|offset| !self.items[offset].is_put_back())
     }
 }
 
@@ -85,6 +86,7 @@ mod tests {
             repeats: Vec::new(),
             written: Timestamp(i64::from(day) * DAY_S),
             own: false,
+            vouchers: None,
         };
         log.remember(
             log.next,

@@ -1,4 +1,4 @@
-//! What a log knows through its editions: which positions of camp streams they cover.
+//! What a log knows through the editions of earlier releases: which positions of camp streams they cover.
 //!
 //! This is kept apart from the log's version vector, so that the vector names only the streams that the log holds.
 
@@ -53,11 +53,6 @@ impl Cuts {
     /// The last position of a camp stream that editions cover.
     pub fn covered(&self, stream: Stream) -> u32 {
         self.ends_from(Position { stream, n: 0 }).next_back().map_or(0, |(end, _)| end.n)
-    }
-
-    /// The last position of a camp stream that needs no further edition.
-    pub fn published(&self, stream: Stream) -> u32 {
-        self.covered(stream).max(self.common.get(stream))
     }
 
     fn ends_from(&self, position: Position) -> impl DoubleEndedIterator<Item = (&Position, &Cover)> {
@@ -156,7 +151,7 @@ impl Log {
     }
 
     /// Whether the log has had these updates, and lacks some of their segments. It may have dropped them, or have had only
-    /// editions. The vector may count those all the same, since a cut can admit a later segment of their stream.
+    /// cores or editions.
     pub fn lacks_segments_of(&self, span: Span) -> bool {
         self.known(span.stream) >= span.last && !self.retains(span)
     }

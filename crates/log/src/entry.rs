@@ -41,6 +41,13 @@ impl Chain {
     pub fn placed(self, needs: &VersionVector, writers_chain: Chain) -> Self {
         Self::of(&(self, needs, writers_chain))
     }
+
+    /// The same, one segment further. Only a segment's first entry has needs.
+    pub fn after(self, needs: &VersionVector, writers_chains: &[Chain]) -> Self {
+        let nothing = VersionVector::default();
+        let needs = std::iter::once(needs).chain(std::iter::repeat(&nothing));
+        needs.zip(writers_chains).fold(self, |chain, (needs, &write)| chain.placed(needs, write))
+    }
 }
 
 impl PreviousHash {

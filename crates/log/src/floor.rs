@@ -9,7 +9,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use super::{Cuts, Item, ItemRow, Log, Offset, Segment, Writers, needing_advice};
+use super::{Cuts, Item, ItemRow, Log, Offset, Overlap, Segment, Writers, needing_advice};
 
 pub(super) const KEY: &[u8] = b"floor";
 
@@ -140,14 +140,15 @@ impl Log {
         self.save_floor(disk);
         disk.delete(Table::Items, &last.to_be_bytes());
         disk.delete(Table::Segments, &last.to_be_bytes());
-        self.items.remove(&last);
-        self.by_end.remove(&end);
+        self.forget(last);
         self.close_segments();
     }
 
-    /// The parts of a span, which the vector includes, whose summaries are still on the disk.
+    /// The parts of a span, which the vector includes, that the log [retains](Self::retains).
     pub fn retained(&self, span: Span) -> impl Iterator<Item = Span> + '_ {
-        let (stream, floor) = (span.stream, self.floor.vector.get(span.stream));
+        // Above the floor and the last core, the log has everything whole.
+        let (stream, last_core) = (span.stream, self.cores_in(span).last().map_or(0, |(_, core)| core.last));
+        let floor = self.floor.vector.get(stream).max(last_core);
         let below = self.overlapping(Span { last: span.last.min(floor), ..span }).map(|(_, held)| held);
         let all = below.chain([Span { stream, first: floor.saturating_add(1), last: u32::MAX }]);
         all.map(move |held| Span { stream, first: held.first.max(span.first), last: held.last.min(span.last) })
@@ -175,9 +176,26 @@ impl Log {
         Self { next: old.next, version: old.version + 1, handheld, checks, ..Self::default() }
     }
 
-    /// Keeps a segment from below the floor, which stands for all that it brought. It comes after what needs it.
+    /// Keeps a segment whose updates the log has had. It takes the place of its core, or else comes after what needs it.
     pub fn put_back(&mut self, disk: &mut dyn Disk, segment: &Segment, bytes: &[u8]) {
-        let (offset, Segment { span, needs, .. }) = (self.next, segment);
+        if segment.is_core() && self.has_summaries(segment.span) {
+            return;
+        }
+        if let Some(offset) = self.core_of(disk, segment)
+            && let Some(mut item_row) = disk.load::<ItemRow>(Table::Items, &offset.to_be_bytes())
+        {
+            item_row.overlap.0.iter_mut().for_each(|overlap| overlap.vouchers.0 = None);
+            item_row.item.bytes = bytes.len() as u32;
+            disk.save(Table::Items, &offset.to_be_bytes(), &item_row);
+            disk.put(Table::Segments, &offset.to_be_bytes(), bytes);
+            self.forget(offset);
+            self.by_end.insert(segment.span.end(), offset);
+            self.items.insert(offset, item_row.item);
+            self.close_segment();
+            self.version += 1;
+            return;
+        }
+        let (offset, Segment { span, needs, .. }, vouchers) = (self.next, segment, segment.vouchers(bytes));
         let item = Item {
             span: *span,
             needs: needs.clone(),
@@ -187,8 +205,10 @@ impl Log {
             repeats: Vec::new(),
             written: self.last_written(span.stream),
             own: false,
+            vouchers,
         };
-        let item_row = ItemRow { item, heads: Default::default(), early: Vec::new(), overlap: Default::default() };
+        let overlap = Trailing(vouchers.map(|_| Overlap { vouchers: Trailing(vouchers), ..Overlap::default() }));
+        let item_row = ItemRow { item, heads: Default::default(), early: Vec::new(), overlap };
         disk.save(Table::Items, &offset.to_be_bytes(), &item_row);
         disk.put(Table::Segments, &offset.to_be_bytes(), bytes);
         self.remember(offset, item_row);
@@ -199,11 +219,10 @@ impl Log {
         let Some(last) = offsets.last() else { return };
         self.floor = self.base_before(disk, last + 1);
         self.save_floor(disk);
-        for (offset, item) in offsets.iter().filter_map(|offset| self.items.remove_entry(offset)) {
+        for &offset in offsets {
             disk.delete(Table::Items, &offset.to_be_bytes());
             disk.delete(Table::Segments, &offset.to_be_bytes());
-            self.by_end.remove(&Position { stream: item.span.stream, n: item.span.last });
-            self.touched.get_mut().remove(&offset);
+            self.forget(offset);
         }
         self.close_segments();
     }

@@ -5,12 +5,14 @@
 mod abridged;
 mod advice;
 mod checkpoints;
+mod cores;
 mod cuts;
 mod dates;
 mod deltas;
 mod edition;
 mod entry;
 mod floor;
+mod form;
 mod lane;
 mod opening;
 mod outlines;
@@ -41,13 +43,14 @@ use serde::{Deserialize, Serialize};
 pub use self::abridged::Omitted;
 pub use self::advice::needing_advice;
 pub use self::checkpoints::Checkpoints;
+pub use self::cores::may_vouch;
 pub use self::cuts::Cuts;
 pub use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
 use self::dates::{Written, date_of, next_date};
 pub use self::deltas::{Deltas, delta_header};
-pub use self::edition::{Draft, MAX_CUT_SPANS, header_for, may_witness};
 pub use self::entry::{Chain, Entry, Handed, PreviousHash, Proof, StreamProof, Write};
 pub use self::floor::Base;
+pub use self::form::Form;
 pub use self::lane::Lane;
 pub use self::opening::{Opened, Opening};
 use self::outlines::Outlines;
@@ -65,7 +68,7 @@ pub type Offset = u64;
 /// The basis keeps entries that only `own` items imply, up to this many.
 const MAX_BASIS_EXCESS: usize = 8;
 
-/// A segment or a loose entry.
+/// A segment, a core or a loose entry.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Item {
     pub span: Span,
@@ -80,17 +83,24 @@ pub struct Item {
     written: Timestamp,
     /// It has only this device's own writes, as this device placed them.
     own: bool,
+    /// If it is a core. Its row has them in its `Overlap`.
+    #[serde(skip)]
+    pub vouchers: Option<[DeviceId; 2]>,
 }
 
 impl Item {
+    pub fn is_core(&self) -> bool {
+        self.vouchers.is_some()
+    }
+
     /// Whether it is a segment from below the floor that was fetched again.
     pub fn is_put_back(&self) -> bool {
         self.new_from > self.span.last
     }
 }
 
-enum Form {
-    Sealed,
+enum Kept {
+    Sealed { vouchers: Option<[DeviceId; 2]> },
     Loose { own: bool },
 }
 
@@ -103,13 +113,15 @@ struct ItemRow {
     overlap: Trailing<Overlap>,
 }
 
-/// How an item relates to the other form of its updates: an edition to segments, or a segment to editions.
+/// How an item relates to the other forms of its updates.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Overlap {
     /// Empty unless the item is an edition.
     cut: Vec<Span>,
     /// The first and last of each run of its positions that the log had had in the other form. They are not `repeats`.
     known: Vec<(u32, u32)>,
+    /// Present if the item is a core.
+    vouchers: Trailing<[DeviceId; 2]>,
 }
 
 impl Overlap {
@@ -140,8 +152,10 @@ impl ItemRow {
 pub struct Log {
     items: BTreeMap<Offset, Item>,
     next: Offset,
-    /// Every item, by its last position.
+    /// Every item but the cores, by its last position. Only these can prove a write or check a body.
     by_end: BTreeMap<Position, Offset>,
+    /// The cores, likewise.
+    cores: BTreeMap<Position, Offset>,
     loose: BTreeMap<UpdateId, Position>,
     /// What has been let go, or skipped.
     floor: Base,
@@ -201,7 +215,8 @@ impl Log {
             let is_followed = |stream| self.vector.get(stream) > 0 || self.needed_through_cuts.contains(&stream);
             self.cuts.add(item_row.item.span, &item_row.item.needs, cut, is_followed);
         }
-        let ItemRow { item, heads, early, .. } = item_row;
+        let ItemRow { item, heads, early, overlap } = item_row;
+        let item = Item { vouchers: overlap.0.and_then(|overlap| overlap.vouchers.0), ..item };
         self.needed_through_cuts.extend(item.needs.beyond(&self.vector).iter().map(|(stream, _)| stream));
         let Span { stream, last, .. } = item.span;
         self.frontier.retain(|stream, n| n > item.needs.get(stream));
@@ -218,10 +233,18 @@ impl Log {
         self.early.extend(early);
         let is_the_hubs = heads.iter().any(|(writer, _)| writer.device == stream.0.device);
         self.written.insert(stream, next_date(self.last_written(stream), item.written, is_the_hubs));
-        self.by_end.insert(Position { stream, n: last }, offset);
+        if item.is_core() { &mut self.cores } else { &mut self.by_end }.insert(Position { stream, n: last }, offset);
         self.items.insert(offset, item);
         self.next = self.next.max(offset + 1);
         self.version += 1;
+    }
+
+    /// Takes an item out of memory.
+    fn forget(&mut self, offset: Offset) {
+        if let Some(item) = self.items.remove(&offset) {
+            if item.is_core() { &mut self.cores } else { &mut self.by_end }.remove(&item.span.end());
+        }
+        self.touched.get_mut().remove(&offset);
     }
 
     pub fn vector(&self) -> &VersionVector {
@@ -285,11 +308,6 @@ impl Log {
         item_row.iter().flat_map(|item_row| item_row.heads.iter()).map(|(writer, _)| writer.device).collect()
     }
 
-    /// Whether the item at that offset is an edition of camp streams that this log does not follow.
-    pub fn is_foreign_edition(&self, disk: &dyn Disk, offset: Offset) -> bool {
-        Overlap::at(disk, offset).cut.iter().any(|span| self.vector.get(span.stream) == 0)
-    }
-
     /// The positions that updates were given again.
     pub fn repeats(&self) -> impl Iterator<Item = (Position, UpdateId)> {
         let items = self.items.values();
@@ -317,7 +335,13 @@ impl Log {
         bytes: &[u8],
         membership: Option<&Membership>,
     ) -> Result<Vec<&'a Arc<Update>>, Fault> {
-        let (offset, new) = self.store_item(disk, segment, Form::Sealed, bytes.len(), membership)?;
+        let (offset, new) = self.store_item(
+            disk,
+            segment,
+            Kept::Sealed { vouchers: segment.vouchers(bytes) },
+            bytes.len(),
+            membership,
+        )?;
         disk.put(Table::Segments, &offset.to_be_bytes(), bytes);
         if segment.cut.is_empty() {
             self.outline(disk, offset, segment.updates.iter().map(Arc::as_ref));
@@ -335,7 +359,7 @@ impl Log {
         membership: Option<&Membership>,
     ) -> Result<Option<Arc<Update>>, Fault> {
         let (bytes, segment) = (encode(entry), Segment::from(entry));
-        let (offset, new) = self.store_item(disk, &segment, Form::Loose { own }, bytes.len(), membership)?;
+        let (offset, new) = self.store_item(disk, &segment, Kept::Loose { own }, bytes.len(), membership)?;
         disk.put(Table::Loose, &offset.to_be_bytes(), &bytes);
         self.loose.insert(entry.write.update.id, entry.position);
         Ok(new.into_iter().next().cloned())
@@ -345,14 +369,17 @@ impl Log {
         &mut self,
         disk: &mut dyn Disk,
         segment @ &Segment { span, ref needs, ref updates, ref firsts, ref cut, ref past }: &'a Segment,
-        form: Form,
+        form: Kept,
         bytes: usize,
         membership: Option<&Membership>,
     ) -> Result<(Offset, Vec<&'a Arc<Update>>), Fault> {
         let new_from = self.vector.get(span.stream) + 1;
         let (mut heads, mut early, mut repeats, mut new) =
             (HighWaterMarks::default(), Vec::new(), Vec::new(), Vec::new());
-        let (mut doubted, mut overlap) = (Vec::new(), Overlap { cut: cut.clone(), known: Vec::new() });
+        let vouchers = if let Kept::Sealed { vouchers } = form { vouchers } else { None };
+        let is_edition = !cut.is_empty() && vouchers.is_none();
+        let cut = if is_edition { cut.clone() } else { Vec::new() };
+        let (mut doubted, mut overlap) = (Vec::new(), Overlap { cut, known: Vec::new(), vouchers: Trailing(vouchers) });
         let entries = (span.first..=span.last).zip(segment.camp_positions().zip(updates));
         for (n, (position, update)) in entries.filter(|(n, _)| *n >= new_from) {
             let may_have = |id| heads.has(id) || self.writers.may_have(id);
@@ -361,7 +388,7 @@ impl Log {
                 overlap.note_known(n);
             } else if heads.has(id) || self.heads().has(id) {
                 repeats.push((n, id));
-            } else if !cut.is_empty() || firsts.contains(&id) || may_have(UpdateId { seq: id.seq - 1, ..id }) {
+            } else if is_edition || firsts.contains(&id) || may_have(UpdateId { seq: id.seq - 1, ..id }) {
                 early.extend((!update.is_create() && !may_have(record)).then_some(record));
                 if self.writers.is_unsure_of(id) { doubted.push(record) } else { new.push(update) }
             } else {
@@ -383,7 +410,7 @@ impl Log {
             return Err(Fault::Disordered);
         }
         let dates_news = |writer| {
-            !cut.is_empty() || membership.is_none_or(|membership| membership.dates_news(span.stream.0.device, writer))
+            is_edition || membership.is_none_or(|membership| membership.dates_news(span.stream.0.device, writer))
         };
         let writes = segment.camp_positions().zip(updates).map(|(position, update)| Written {
             hub: position.stream.0.device,
@@ -391,8 +418,9 @@ impl Log {
             at: update.at,
         });
         let written = date_of(&Vec::from_iter(writes.filter(|it| dates_news(it.writer))), self.wall);
-        let (sealed, own) = (matches!(form, Form::Sealed), matches!(form, Form::Loose { own: true }));
-        let item = Item { span, needs: needs.clone(), sealed, bytes: bytes as u32, new_from, repeats, written, own };
+        let (sealed, own) = (matches!(form, Kept::Sealed { .. }), matches!(form, Kept::Loose { own: true }));
+        let (needs, bytes) = (needs.clone(), bytes as u32);
+        let item = Item { span, needs, sealed, bytes, new_from, repeats, written, own, vouchers };
         let overlap = Trailing(Some(overlap).filter(|overlap| *overlap != Overlap::default()));
         let (offset, item_row) = (self.next, ItemRow { item, heads, early, overlap });
         disk.save(Table::Items, &offset.to_be_bytes(), &item_row);
@@ -492,14 +520,22 @@ impl Log {
         opened.as_ref().map(|(_, segment)| segment.clone())
     }
 
-    /// The items that have a part of `span`, in the order of their ends.
+    /// The items, other than cores, that have a part of `span`, in the order of their ends.
     fn overlapping(&self, span: Span) -> impl Iterator<Item = (Offset, Span)> + '_ {
-        let from_first = self.by_end.range(Position { stream: span.stream, n: span.first }..);
+        self.overlapping_in(&self.by_end, span)
+    }
+
+    fn overlapping_in<'a>(
+        &'a self,
+        by_end: &'a BTreeMap<Position, Offset>,
+        span: Span,
+    ) -> impl Iterator<Item = (Offset, Span)> + 'a {
+        let from_first = by_end.range(Position { stream: span.stream, n: span.first }..);
         let items = from_first.map(|(_, &offset)| (offset, self.items[&offset].span));
         items.take_while(move |(_, held)| held.stream == span.stream && held.first <= span.last)
     }
 
-    /// The sealed segments that have a part of `span`.
+    /// The whole segments that have a part of `span`.
     pub fn segments_in(&self, span: Span) -> impl Iterator<Item = (Offset, Span)> + '_ {
         self.overlapping(span).filter(|(offset, _)| self.items[offset].sealed)
     }
@@ -514,7 +550,7 @@ impl Log {
         self.opened.take();
     }
 
-    /// Whether every summary in `span` is on the disk.
+    /// Whether every summary in `span` is on the disk with its writer's signature. A core does not count.
     pub fn retains(&self, span: Span) -> bool {
         self.first_missing(span).is_none()
     }
@@ -535,17 +571,12 @@ impl Log {
         Some(next)
     }
 
-    /// Visits the summaries in a span that the log retains. Returns whether it could.
+    /// Visits the summaries in a span that the log has, in segments or in cores. Returns whether it could.
     pub fn visit(&self, disk: &dyn Disk, span: Span, mut visit: impl FnMut(u32, &Update)) -> bool {
         let mut next = span.first;
         while next <= span.last {
-            let holder = self.by_end.range(Position { stream: span.stream, n: next }..).next();
-            let Some(segment) = holder.map(|(_, &offset)| offset).and_then(|offset| self.contents(disk, offset)) else {
-                return false;
-            };
-            if segment.span.stream != span.stream || segment.span.first > next {
-                return false;
-            }
+            let holder = self.holder_of(Position { stream: span.stream, n: next });
+            let Some(segment) = holder.and_then(|(offset, _)| self.contents(disk, offset)) else { return false };
             segment.entries().filter(|(n, _)| (next..=span.last).contains(n)).for_each(|(n, update)| visit(n, update));
             next = segment.span.last + 1;
         }

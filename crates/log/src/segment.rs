@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use floodline_context::Checks;
 use floodline_context::rows::{decode, encode};
-use floodline_context::trailing::Trailing;
 use floodline_context::version::{Span, VersionVector};
 use floodline_membership::Membership;
 use floodline_record::{MAX_PACKED, MAX_PACKED_WEIGHT, Update, UpdateId, Writer, pack_adaptive, unpack};
 use serde::{Deserialize, Serialize};
 
-use super::edition::Imprint;
-use super::entry::{Entry, Proof, StreamProof};
+use super::entry::{Chain, Entry, Proof, StreamProof};
+use super::form::Form;
 use super::signed_past::WriterSignature;
 use crate::seen::Seen;
 
@@ -34,8 +34,35 @@ pub struct Sealed {
     pub runs: Vec<Proof>,
     #[serde(with = "serde_bytes")]
     pub packed: Vec<u8>,
-    /// Present if this is an edition.
-    pub imprint: Trailing<Imprint>,
+    pub form: Form,
+}
+
+impl Sealed {
+    /// The head of each update's writer's chain. `segment` must be the contents of this one, which is whole and verified.
+    pub fn writers_heads(&self, segment: &Segment) -> Vec<Chain> {
+        let (mut numbers, mut runs) = (Runs::default(), Vec::from_iter(self.runs.iter().map(|run| run.before)));
+        let extend = |update: &Arc<Update>| {
+            let run = &mut runs[numbers.of(update.id)];
+            let head = run.written(update);
+            *run = head.as_previous();
+            head
+        };
+        segment.updates.iter().map(extend).collect()
+    }
+
+    /// The stream's chain after the same.
+    pub fn head_after(&self, segment: &Segment) -> Chain {
+        self.proof.before.after(&self.needs, &self.writers_heads(segment))
+    }
+
+    /// The contents, given what `packed` decodes to.
+    pub(super) fn open(&self, updates: Vec<Update>) -> Option<Segment> {
+        match &self.form {
+            Form::Whole | Form::Vouched(_) => Some(Segment::new(self.span, self.needs.clone(), &self.runs, updates)),
+            Form::Core(vouchers) => vouchers.open(self.span, self.needs.clone(), updates),
+            Form::Edition(imprint) => imprint.open(self, updates),
+        }
+    }
 }
 
 pub struct Segment {
@@ -44,7 +71,8 @@ pub struct Segment {
     pub updates: Vec<Arc<Update>>,
     /// The updates that are their writers' first.
     pub firsts: BTreeSet<UpdateId>,
-    /// The spans of camp streams that an edition stands for. A camp's own segment has none.
+    /// The spans whose updates it has without their writers' signatures: none for a whole segment, its own for a core, and
+    /// several camps' for an edition.
     pub cut: Vec<Span>,
     /// What its writers have signed that its updates depend on. Some of that may be in the segment.
     pub past: Seen,
@@ -167,20 +195,23 @@ impl Segment {
             proof: Proof { before: first.proof.before, signature: last.proof.signature },
             runs: runs.collect(),
             packed: pack_adaptive(entries.iter().map(|entry| &entry.write.update)),
-            imprint: Trailing(None),
+            form: Form::Whole,
         })
     }
 
     /// Opens a segment from this device's own disk, which was verified when it came.
     pub fn reopen(bytes: &[u8]) -> Option<Self> {
         let sealed: Sealed = decode(bytes)?;
-        if sealed.imprint.0.is_some() {
-            return sealed.open_edition();
-        }
-        Some(Self::new(sealed.span, sealed.needs, &sealed.runs, unpack(&sealed.packed).ok()?))
+        sealed.open(unpack(&sealed.packed).ok()?)
     }
 
-    /// Whether the certificates of its hub and its writers are known. An edition has neither's signature.
+    /// The same, unless it is a core or an edition. Another replica in the process may have opened it already.
+    pub fn reopen_whole(bytes: &[u8], checks: &Checks) -> Option<Arc<Self>> {
+        decode::<Sealed>(bytes).filter(|sealed| sealed.form.is_whole())?;
+        Self::recall(bytes, checks).or_else(|| Self::reopen(bytes).map(Arc::new))
+    }
+
+    /// Whether the certificates of its hub and its writers are known. A core or an edition has neither's signature.
     pub fn has_known_signers(&self, membership: &Membership) -> bool {
         let mut signers = self.updates.iter().map(|it| it.id.writer.device).chain([self.span.stream.0.device]);
         !self.cut.is_empty() || signers.all(|device| membership.get(device).is_some())

@@ -11,6 +11,7 @@ use floodline_membership::Membership;
 use floodline_record::{Update, UpdateId, unpack};
 
 use super::entry::Chain;
+use super::form::Form;
 use super::segment::{Runs, Sealed, Segment, past_of};
 
 /// Each is two or three milliseconds' work.
@@ -76,29 +77,25 @@ impl Verifying {
         let Ok((sealed, [])) = postcard::take_from_bytes::<Sealed>(bytes) else {
             return Job::Done(Err(Fault::Garbled));
         };
-        if sealed.imprint.0.is_none() {
-            return match updates {
-                Some(updates) => Job::Done(Self::of_updates(updates, sealed)),
-                None => workers.start(sealed.span, move || Self::of_updates(unpack(&sealed.packed)?, sealed)),
-            };
-        }
         // Nothing of an edition is decoded until both signatures have passed.
-        if let Err(fault) = sealed.verify_signers(membership) {
+        if let Form::Edition(imprint) = &sealed.form
+            && let Err(fault) = imprint.verify(&sealed, membership)
+        {
             return Job::Done(Err(fault));
         }
-        let (checks, bytes) = (membership.checks.clone(), bytes.to_vec());
-        workers.start(sealed.span, move || {
-            let edition = sealed.open_edition().ok_or(Fault::Garbled)?;
-            Ok(Verification::Passed(checks.remember(&[b"slice", &bytes], edition)))
-        })
+        match updates {
+            Some(updates) => Job::Done(Self::of_updates(updates, sealed)),
+            None => workers.start(sealed.span, move || Self::of_updates(unpack(&sealed.packed)?, sealed)),
+        }
     }
 
     fn of_updates(updates: Vec<Update>, sealed: Sealed) -> Result<Verification, Fault> {
-        let span = sealed.span;
-        if span.first == 0 || span.last.checked_sub(span.first).map(|gap| gap as usize + 1) != Some(updates.len()) {
+        if sealed.span.length() != Some(updates.len()) {
             return Err(Fault::Garbled);
         }
-        past_of(&sealed.runs, &updates).ok_or(Fault::Garbled)?;
+        if sealed.form.is_whole() {
+            past_of(&sealed.runs, &updates).ok_or(Fault::Garbled)?;
+        }
         let heads = vec![None; sealed.runs.len()];
         let (chain, numbers) = (sealed.proof.before, Runs::default());
         Ok(Verification::Unfinished(Box::new(Self { sealed, updates, numbers, hashed: 0, chain, heads, signed: 0 })))
@@ -106,7 +103,13 @@ impl Verifying {
 
     /// `bytes` are those that it began with.
     pub fn step(mut self: Box<Self>, bytes: &[u8], membership: &Membership) -> Result<Verification, Fault> {
-        if self.hashed < self.updates.len() {
+        if !self.sealed.form.is_whole() {
+            let segment = self.sealed.open(self.updates).ok_or(Fault::Garbled)?;
+            if let Form::Core(vouchers) = &self.sealed.form {
+                vouchers.verify(&self.sealed, &segment, membership)?;
+            }
+            return Ok(Verification::Passed(membership.checks.remember(&[b"slice", bytes], segment)));
+        } else if self.hashed < self.updates.len() {
             self.hash_some(membership)?;
         } else if self.signed < self.heads.len() {
             let runs = self.sealed.runs.iter().zip(&self.heads).skip(self.signed);

@@ -1,6 +1,6 @@
-//! Proof that an update is its writer's, for a device that knows the update only from an edition.
+//! Proof that an update is its writer's, for a device that knows the update only from a core.
 //!
-//! An edition has neither its writers' signatures nor its bodies' digests, so a body that is fetched brings this.
+//! A core has neither its writers' signatures nor its bodies' digests, so a body that is fetched brings this.
 
 use floodline_context::rows::{Rows, encode};
 use floodline_context::version::Position;

@@ -1,5 +1,6 @@
 //! Who is in the fleet, and who no longer is.
 
+mod disputes;
 pub mod rulings;
 
 use std::cmp::Reverse;
@@ -17,6 +18,7 @@ use floodline_fleet::{
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
+pub use crate::disputes::Disputes;
 use crate::rulings::{Annulment, Ruled, Ruling, Verdicts};
 
 /// How many devices must hold an update whole.
@@ -43,10 +45,10 @@ pub struct Membership {
     pub latest_map: Option<Arc<SignedMap>>,
     /// Earlier maps with a change or a publisher that their successors left out, by the numbers in their pins.
     pub superseded_maps: BTreeMap<DeviceId, Arc<SignedMap>>,
-    /// The level of border carriers' calls that each publisher has announced.
-    pub border_levels: BTreeMap<DeviceId, u8>,
     /// What devices have announced of their own clocks.
     clock_doubts: BTreeMap<DeviceId, ClockDoubts>,
+    /// What each shelter has found wrong with its cores.
+    pub disputes: BTreeMap<DeviceId, Disputes>,
     /// The streams that are proved to have two histories.
     pub forked: BTreeSet<Stream>,
     /// The camps of the devices in `fleet`.
@@ -87,8 +89,8 @@ impl Membership {
             superseded_maps: BTreeMap::new(),
             camps: enrolment.fleet.camp_numbers(),
             camp_names: BTreeMap::new(),
-            border_levels: BTreeMap::new(),
             clock_doubts: BTreeMap::new(),
+            disputes: BTreeMap::new(),
             forked: BTreeSet::new(),
             announced_camps: BTreeMap::new(),
             camp_aliases: BTreeMap::new(),

@@ -32,7 +32,7 @@ impl<'a> Rival<'a> {
     /// The id that names these contents.
     pub fn id(&self) -> UpdateId {
         let Update { id, at, replaces, body, .. } = self.update;
-        // An edition leaves the body's digest out, so the id of the short values must not depend on it.
+        // A core leaves the body's digest out, so the id of the short values must not depend on it.
         let contents = (id, at, replaces, Vec::from_iter(self.changes()), body.filter(|_| self.is_long));
         let [a, b, c, d, ..] = *blake3::hash(&postcard::to_stdvec(&contents).expect("an update encodes")).as_bytes();
         UpdateId { writer: Writer { incarnation: u32::from_le_bytes([a, b, c, d]), ..id.writer }, ..*id }

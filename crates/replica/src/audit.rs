@@ -16,7 +16,7 @@ use crate::storage::rows::decode;
 pub struct Contents {
     pub summaries: Vec<Update>,
     pub bodies: Vec<(UpdateId, Body)>,
-    /// The summaries have their publishers' signatures, and not their writers'.
+    /// The summaries are in a core or an edition, which lacks their writers' signatures.
     pub is_edition: bool,
 }
 

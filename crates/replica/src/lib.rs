@@ -11,7 +11,6 @@ mod client;
 mod custody;
 mod districts;
 mod doubts;
-mod editions;
 mod encounters;
 mod gossip;
 mod hub;
@@ -60,8 +59,7 @@ use crate::context::Context;
 pub use crate::context::release::{Release, WIRE_VERSION};
 use crate::custody::anchor::OnThreeDisks;
 use crate::custody::sheltered::Sheltered;
-use crate::districts::{Districts, Scoping, Unbundled};
-use crate::editions::{Editions, Surroundings};
+use crate::districts::{Districts, Scoping, Stays, Surroundings, Unbundled};
 use crate::encounters::Encounters;
 use crate::gossip::state::GossipState;
 use crate::hub::{Entrusted, Hub, LostSpans, StandIns, Waiting, signer};
@@ -149,7 +147,7 @@ pub struct Replica {
     scores: Scores,
     encounters: Encounters,
     log: IndexedLog,
-    editions: Editions,
+    stays: Stays,
     log_holes: Holes,
     sheltered: Sheltered,
     on_three_disks: OnThreeDisks,
@@ -287,7 +285,7 @@ impl Replica {
             recent_changes: repair::RecentChanges::default(),
             second_copies: custody::copies::SecondCopies::open(&*disk),
             transit: sync::transit::Transit::open(&*disk, started),
-            editions: Editions::open(&*disk, me.device),
+            stays: Stays::open(&*disk),
             log_holes: Holes::open(&*disk),
             room: Room::default(),
             sheltered: Sheltered::default(),
@@ -543,13 +541,10 @@ impl Replica {
             signer!(self).give_receipts(&mut self.cx, &mut self.links, &self.exchanges, grown);
             self.send_evidence();
             self.release_held_back();
+            self.log.follow_map(&mut self.cx, &self.membership);
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
             if !self.is_read_only {
-                self.editions.advance(&mut self.cx, around, &mut self.links, &mut self.exchanges);
-                let level = self.editions.border_level();
-                if level != self.membership.border_levels.get(&self.me.device).copied().unwrap_or(0) {
-                    self.publish(gossip::state::Topic::BorderCalls, &level);
-                }
+                self.stays.advance(&mut self.cx, around, &self.links, &mut self.exchanges);
                 let latest_seq = self.outbox.write_cursor.written.highest(self.me.device);
                 if let Some(doubts) = self.time.revise(self.membership.clock_doubts(self.me.device), latest_seq) {
                     self.publish(gossip::state::Topic::Clock, &doubts);
@@ -683,8 +678,8 @@ impl Replica {
             Timer::Evidence => self.hub.review_all_awaited(&mut self.cx, &mut self.links, &mut self.exchanges),
             Timer::Recount => self.recount_copies(),
             Timer::Roundup => self.round_up(),
-            // Exchanges and editions are looked at in every poll.
-            Timer::Offer | Timer::Editions => {}
+            // Exchanges are looked at in every poll.
+            Timer::Offer => {}
             Timer::MakeRoom => self.make_room(),
             Timer::Match => {
                 let parts = push::parts!(self);
@@ -700,13 +695,18 @@ impl Replica {
                 }
                 let (budget, Self { cx, enrolment, membership, log, body_store, gossip, .. }) =
                     (self.budget(), &mut *self);
-                let forked = gossip.forked_streams().collect();
+                let forked = gossip.forked_streams().chain(membership.disputed_streams()).collect();
                 for growth in (forks::Copier { enrolment, membership, budget, log, body_store }).copy(cx, &forked) {
                     self.log_grew(growth);
                     self.exchanges.invalidate_offers();
                 }
                 if !is_shelter {
                     return;
+                }
+                if let Some(found) =
+                    districts::disputes::review(&mut self.cx, &self.log, &self.membership, self.me.device)
+                {
+                    self.publish(gossip::state::Topic::Disputes, &found);
                 }
                 forks::compare_repeats(&mut self.cx, &self.log);
                 // Its own last stand-ins must be in the index, or it would write them again.
@@ -754,7 +754,7 @@ impl Replica {
     /// Tells every part that follows the log what it has gained.
     fn log_grew(&mut self, growth: Growth) {
         let new = &Vec::from_iter(&growth.updates);
-        self.scoping.note_updates(&mut self.cx, &self.districts, &self.membership, &self.log, growth.edition_of, new);
+        self.scoping.note_updates(&mut self.cx, &self.districts, &self.membership, &self.log, growth.from_abroad, new);
         if !self.waiting.is_empty() || self.hub.has_told_of_held_back() {
             self.waiting.note_updates(new);
             self.districts.tell_of_held_back_soon(&mut self.cx);
@@ -808,7 +808,7 @@ impl Replica {
         self.pledge_summaries();
         if !self.is_full() {
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
-            self.unbundled.review(&mut self.cx, around, &self.editions, &self.gossip, &mut self.body_store);
+            self.unbundled.review(&mut self.cx, around, &self.stays, &self.gossip, &mut self.body_store);
         }
         self.publish_holdings();
         self.question_empty_pledgers();

@@ -1,65 +1,50 @@
-//! For the lab: makes a district's signed editions without running its devices, so that one device can be given a
-//! whole province's news.
+//! For the lab: makes a district's signed cores without running its devices, so that one device can be given a whole
+//! province's news.
 
 use floodline_fleet::{DistrictId, Enrolment};
-use floodline_record::{Update, Writer, pack_adaptive};
+use floodline_record::{Update, Writer};
 
 use crate::Freight;
-use crate::log::{Chain, Draft};
+use crate::log::{Chain, Segment};
 use crate::version::{Span, Stream, VersionVector};
 
-/// One district's publisher and witness.
+/// Two devices of different camps, which vouch for all of one district's news.
 pub struct Press {
     district: DistrictId,
-    publisher: Enrolment,
-    witness: Enrolment,
-    stream: Stream,
-    before: Chain,
-    /// The last position in each stream that it has used, its own included.
+    vouchers: [Enrolment; 2],
+    /// The last position in each stream.
     positions: VersionVector,
-    /// The editions that its next one depends on.
+    writers: VersionVector,
+    /// What its next core depends on.
     needs: VersionVector,
-    latest: Option<Span>,
 }
 
 impl Press {
-    pub fn new(district: DistrictId, publisher: Enrolment, witness: Enrolment) -> Self {
-        let stream = Stream(Writer { device: publisher.certificate.claims.device, incarnation: 0 });
-        let (before, positions, needs, latest) = Default::default();
-        Self { district, publisher, witness, stream, before, positions, needs, latest }
+    pub fn new(district: DistrictId, vouchers: [Enrolment; 2]) -> Self {
+        let (positions, writers, needs) = Default::default();
+        Self { district, vouchers, positions, writers, needs }
     }
 
-    /// Begins a new stream, as a publisher does when it restarts.
-    pub fn restart(&mut self, incarnation: u32) {
-        (self.stream.0.incarnation, self.before) = (incarnation, Chain::default());
-    }
-
-    /// Makes each one's later editions depend on all that the others have printed.
+    /// Makes each one's later cores depend on all that the others have printed.
     pub fn exchange(presses: &mut [&mut Self]) {
         let mut needs = VersionVector::default();
-        presses.iter().filter_map(|press| press.latest).for_each(|span| needs.raise(span.stream, span.last));
+        presses.iter().for_each(|press| needs.merge(&press.needs));
         presses.iter_mut().for_each(|press| press.needs = needs.clone());
     }
 
-    /// One edition of these segments, each given with the hub that placed it. They must fit in one, and none may be empty.
-    pub fn print(&mut self, segments: &[(Writer, Vec<Update>)]) -> Freight {
-        let cut = segments.iter().map(|(hub, updates)| self.next_span(Stream(*hub), updates.len())).collect();
-        let updates = || segments.iter().flat_map(|(_, updates)| updates);
-        let span = self.next_span(self.stream, updates().count());
-        let mut needs = self.needs.clone();
-        needs.retain(|stream, _| stream != self.stream);
-        let draft = Draft { span, needs, before: self.before, district: self.district, cut };
-        let packed = pack_adaptive(updates());
-        let witnessed = (self.witness.certificate.claims.device, draft.countersign(&packed, &self.witness.secret));
-        let (edition, head) = draft.seal(packed, witnessed, &self.publisher.secret);
-        (self.before, self.latest) = (head, Some(span));
-        Freight::of_segment(span, edition)
-    }
-
-    fn next_span(&mut self, stream: Stream, count: usize) -> Span {
-        let first = self.positions.get(stream) + 1;
-        let last = first + count as u32 - 1;
-        self.positions.raise(stream, last);
-        Span { stream, first, last }
+    /// The core of a segment that `hub` has placed after all that was printed before. The updates must fit in one.
+    pub fn print(&mut self, hub: Writer, updates: Vec<Update>) -> Freight {
+        let (stream, first) = (Stream(hub), self.positions.get(Stream(hub)) + 1);
+        let span = Span { stream, first, last: first + updates.len() as u32 - 1 };
+        self.positions.raise(stream, span.last);
+        let mut needs = std::mem::replace(&mut self.needs, VersionVector::from_iter([(stream, span.last)]));
+        needs.retain(|other, _| other != stream);
+        let mut segment = Segment::new(span, needs, &[], updates);
+        for id in segment.updates.iter().map(|update| update.id) {
+            segment.firsts.extend((self.writers.get(Stream(id.writer)) == 0).then_some(id));
+            self.writers.raise(Stream(id.writer), id.seq);
+        }
+        let core = segment.vouched_by(&self.vouchers, Some(self.district), [Chain::default(); 2]);
+        Freight::of_segment(span, core)
     }
 }

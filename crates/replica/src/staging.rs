@@ -135,7 +135,7 @@ impl Part {
                 .map(|writer| Proof::of_writes(secret(writer.device), start.as_previous(), runs[writer], None))
                 .collect(),
             packed: pack(updates.iter()),
-            imprint: Default::default(),
+            form: Default::default(),
         };
         let (segment, sealed) = (Segment::new(span, needs, &sealed.runs, updates), encode(&sealed));
         let long = segment

@@ -51,7 +51,7 @@ impl Testbed {
     }
 
     /// Each device has a role and a district. All but the vehicles have a camp each, and a vehicle with no district is
-    /// a border carrier. A district's first three shelters are its publishers.
+    /// a border carrier. The map names publishers, as an earlier release's did.
     pub fn divided(devices: &[(Role, Option<u8>)]) -> Self {
         let mut authority = Authority::found("province", Timestamp(0), [255; 32]);
         let mut enrolments = authority.enrol(devices.iter().zip(0_u8..).map(|(&(role, _), n)| {
@@ -75,6 +75,29 @@ impl Testbed {
         map.appoint_publishers(authority.fleet.members.values().map(|it| &it.claims));
         authority.issue_map_to(map, &mut enrolments);
         Self::of(enrolments)
+    }
+
+    /// The publisher's whole log as an edition, byte for byte as earlier releases sealed one.
+    pub fn edition_by(&self, signers: [usize; 2]) -> Freight {
+        use crate::storage::rows::{decode, encode};
+        use crate::version::{Span, Stream, VersionVector};
+        let [publisher, witness] = signers.map(|it| &self.devices[it]);
+        let cut = Vec::from_iter(publisher.log.items_from(0).map(|(_, item)| item.span));
+        let mut updates = Vec::new();
+        cut.iter()
+            .for_each(|&span| _ = publisher.log.visit(&*publisher.cx.disk, span, |_, it| updates.push(it.clone())));
+        let packed = floodline_record::Coder::default().encode(&updates, floodline_record::Digests::Omitted);
+        let device = floodline_fleet::edition_alias(publisher.me.device);
+        let stream = Stream(floodline_record::Writer { device, incarnation: 7 });
+        let (span, needs) = (Span { stream, first: 1, last: updates.len() as u32 }, VersionVector::default());
+        let (before, district) = (crate::log::Chain::default(), publisher.districts.own().unwrap());
+        let draft = encode(&(span, &needs, before, district, &cut));
+        let hash = *blake3::Hasher::new().update(&draft).update(&packed).finalize().as_bytes();
+        let head = decode(&blake3::hash(&encode(&(hash, witness.me.device))).as_bytes()[..16]).unwrap();
+        let proof = crate::log::Proof::of_positions(&publisher.enrolment.secret, before, span.end(), head);
+        let imprint = (district, cut, witness.me.device, witness.enrolment.secret.sign("edition witness", &hash));
+        let (runs, tag) = (0_u8, 1_u8);
+        Freight::of_segment(span, encode(&(span, needs, proof, runs, serde_bytes::Bytes::new(&packed), tag, imprint)))
     }
 
     pub fn of(enrolments: Vec<Enrolment>) -> Self {

@@ -31,6 +31,11 @@ impl Span {
         self.stream == other.stream && self.first <= other.last && other.first <= self.last
     }
 
+    /// How many positions it has. Nothing if it is empty or begins before the first, as a peer's may.
+    pub fn length(self) -> Option<usize> {
+        self.last.checked_sub(self.first).filter(|_| self.first > 0).map(|gap| gap as usize + 1)
+    }
+
     pub fn end(self) -> Position {
         Position { stream: self.stream, n: self.last }
     }

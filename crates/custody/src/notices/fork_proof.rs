@@ -4,7 +4,7 @@ use floodline_context::fault::Fault;
 use floodline_context::rows::Rows;
 use floodline_context::version::{Position, Stream, VersionVector};
 use floodline_disk::{Disk, Table};
-use floodline_log::{Chain, Log, Runs, Sealed, Segment, StreamProof};
+use floodline_log::{Chain, Log, Sealed, Segment, StreamProof};
 use floodline_membership::Membership;
 use serde::{Deserialize, Serialize};
 
@@ -24,18 +24,11 @@ pub struct ForkProof([History; 2]);
 impl History {
     /// For a camp's segment that has been verified.
     pub fn of(sealed: &Sealed, segment: &Segment) -> Self {
-        let (mut numbers, mut runs) = (Runs::default(), Vec::from_iter(sealed.runs.iter().map(|run| run.before)));
-        let mut writes = Vec::new();
-        for update in &segment.updates {
-            let run = &mut runs[numbers.of(update.id)];
-            let head = run.written(update);
-            *run = head.as_previous();
-            writes.push(head);
-        }
+        let writes = sealed.writers_heads(segment);
         Self { end: sealed.span.end(), needs: sealed.needs.clone(), proof: sealed.proof, writes }
     }
 
-    /// Of the log's segment that ends at that position, unless that is an edition.
+    /// Of the log's segment that ends at that position, if that is whole.
     pub fn ending_at(disk: &dyn Disk, log: &Log, end: Position) -> Option<Self> {
         let offset = log.camp_segment_ending_at(end)?;
         Some(Self::of(&disk.load(Table::Segments, &offset.to_be_bytes())?, &*log.contents(disk, offset)?))
@@ -43,25 +36,20 @@ impl History {
 
     /// The same writes, as they would be signed at other positions.
     pub fn head_after(&self, before: Chain, needs: &VersionVector) -> Chain {
-        chain(before, needs, &self.writes)
+        before.after(needs, &self.writes)
     }
 
     /// Nothing outside the segment and the position before it.
     fn chain_at(&self, n: u32) -> Option<Chain> {
         let count = self.writes.len().checked_sub(self.end.n.checked_sub(n)? as usize)?;
-        Some(chain(self.proof.before, &self.needs, &self.writes[..count]))
+        Some(self.proof.before.after(&self.needs, &self.writes[..count]))
     }
 
-    fn verify(&self, membership: &Membership) -> Result<(), Fault> {
-        self.proof.verify_positions(membership, self.end, self.head_after(self.proof.before, &self.needs))
+    /// Returns the stream's chain at its end.
+    pub fn verify(&self, membership: &Membership) -> Result<Chain, Fault> {
+        let head = self.head_after(self.proof.before, &self.needs);
+        self.proof.verify_positions(membership, self.end, head).map(|()| head)
     }
-}
-
-/// Only a segment's first entry has needs.
-fn chain(before: Chain, needs: &VersionVector, writes: &[Chain]) -> Chain {
-    let nothing = VersionVector::default();
-    let needs = std::iter::once(needs).chain(std::iter::repeat(&nothing));
-    needs.zip(writes).fold(before, |chain, (needs, &write)| chain.placed(needs, write))
 }
 
 impl ForkProof {
@@ -84,6 +72,6 @@ impl ForkProof {
         if !self.disagrees() {
             return Err(Fault::Forged);
         }
-        self.0.iter().try_for_each(|history| history.verify(membership))
+        self.0.iter().try_for_each(|history| history.verify(membership).map(drop))
     }
 }

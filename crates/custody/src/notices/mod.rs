@@ -16,6 +16,7 @@ use floodline_context::time::ClockDoubts;
 use floodline_context::version::{Position, Span, Stream};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{Certificate, DistrictId, PublicKey, Role, SecretKey, Signature, SignedMap, edition_alias};
+use floodline_membership::Disputes;
 use floodline_membership::Membership;
 use floodline_membership::rulings::{Annulment, Ruled, Ruling, Stamp};
 use floodline_record::{DeviceId, RecordId, UpdateId};
@@ -62,7 +63,7 @@ pub enum Topic {
     /// Its author has lost a disk, and takes back its earlier receipts in this volume. Only a divided fleet needs it,
     /// since a receipt may have reached districts that its replacement will not. It has no content.
     Retracted(Volume),
-    /// The level of border carriers' calls at a publisher, which ranks it among its district's.
+    /// Earlier releases ranked a district's publishers by this. Stored ones are kept, and mean nothing.
     BorderCalls,
     /// Positions of writes for which its author, a hub, has found no witness.
     Doubts,
@@ -72,12 +73,15 @@ pub enum Topic {
     Fork(Stream),
     /// Which of its author's writes were stamped while its clock was disputed.
     Clock,
+    /// What its author, a shelter, has found wrong with the cores in its log.
+    Disputes,
 }
 
 impl Topic {
     /// Whether every device needs it, and ahead of everything else.
     pub fn is_about_the_membership(self) -> bool {
-        self < Self::Asks || matches!(self, Self::CampName | Self::Map | Self::BorderCalls | Self::Clock)
+        self < Self::Asks
+            || matches!(self, Self::CampName | Self::Map | Self::BorderCalls | Self::Clock | Self::Disputes)
     }
 
     /// Whether repairs and restores must keep it. Its author works the others out afresh.
@@ -141,11 +145,12 @@ pub enum Content {
     Map,
     Positions(Positions),
     Retracted,
-    BorderCalls(u8),
+    BorderCalls,
     Doubts(Vec<Span>),
     Attestations(Vec<Attestation>),
     Fork(Box<ForkProof>),
     Clock(ClockDoubts),
+    Disputes(Disputes),
 }
 
 impl Notice {
@@ -217,9 +222,10 @@ impl Notice {
             Topic::Map => Content::Map,
             Topic::Positions => Content::Positions(decode(&self.content)?),
             Topic::Retracted(_) => Content::Retracted,
-            Topic::BorderCalls => Content::BorderCalls(decode(&self.content)?),
+            Topic::BorderCalls => Content::BorderCalls,
             Topic::Fork(_) => Content::Fork(decode(&self.content)?),
             Topic::Clock => Content::Clock(decode(&self.content)?),
+            Topic::Disputes => Content::Disputes(decode(&self.content)?),
             Topic::Doubts => Content::Doubts(decode(&self.content)?),
             Topic::Attestations => Content::Attestations(decode(&self.content)?),
             Topic::CampName => Content::CampName(decode(&self.content)?),
@@ -260,7 +266,9 @@ impl Notice {
                 (Topic::Ruling(Ruling::Annulled(_)), _) => {
                     decode::<Annulment>(&self.content).is_some_and(|it| it.is_genuine(&membership.fleet.root))
                 }
-                (Topic::Ruling(_) | Topic::Positions | Topic::BorderCalls, role) => role == Role::Shelter,
+                (Topic::Ruling(_) | Topic::Positions | Topic::BorderCalls | Topic::Disputes, role) => {
+                    role == Role::Shelter
+                }
                 (Topic::Attestations, role) => role != Role::Handheld,
                 (Topic::CampName | Topic::Retracted(_) | Topic::Doubts | Topic::Clock, _) => true,
                 (Topic::Fork(stream), _) => {
@@ -434,12 +442,13 @@ impl GossipState {
             (Content::Holdings(new), Topic::Holdings(volume)) => {
                 self.replace_volume(author, volume, Some(new)) && membership.counts_towards_lasting(author)
             }
-            (Content::BorderCalls(level), _) => {
-                membership.border_levels.insert(author, level);
-                false
-            }
             (Content::Clock(doubts), _) => {
                 membership.doubt_clock_of(author, doubts);
+                false
+            }
+            (Content::Disputes(disputes), _) => {
+                membership.disputes.insert(author, disputes);
+                membership.revision += 1;
                 false
             }
             // Two sites may turn out to be one.
@@ -467,7 +476,7 @@ impl GossipState {
                 membership.forked.insert(proof.stream());
                 false
             }
-            (Content::Doubts(_) | Content::Attestations(_), _) => false,
+            (Content::Doubts(_) | Content::Attestations(_) | Content::BorderCalls, _) => false,
             (Content::Asks(asks), _) => {
                 self.asks.insert(author, asks);
                 false

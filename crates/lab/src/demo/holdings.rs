@@ -14,8 +14,8 @@ pub struct Holdings {
     /// Each one's time and name.
     pub sightings: BTreeMap<RecordId, (Timestamp, String)>,
     whole: BTreeSet<RecordId>,
-    /// The sightings that it has in an edition.
-    pub published: BTreeSet<RecordId>,
+    /// The sightings that it has as a core.
+    pub in_cores: BTreeSet<RecordId>,
 }
 
 impl Holdings {
@@ -30,7 +30,7 @@ impl Holdings {
                         (update.target, update.names().next())
                     {
                         holdings.sightings.insert(update.id, (update.at, name));
-                        holdings.published.extend(contents.is_edition.then_some(update.id));
+                        holdings.in_cores.extend(contents.is_edition.then_some(update.id));
                         holdings.whole.extend(update.body.is_none().then_some(update.id));
                     }
                 }

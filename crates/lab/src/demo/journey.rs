@@ -42,7 +42,7 @@ impl Living {
             self.members.iter().filter(|it| it.holds > Hold::Nothing).map(|it| it.name.clone()).collect();
         self.read_soon(self.valley.now(), |member| holders.contains(&member.name));
         self.followed =
-            Some(Followed { sighting, stage: Stage::Saved, published: false, found_at: Vec::new(), opened: false });
+            Some(Followed { sighting, stage: Stage::Saved, is_abroad: false, found_at: Vec::new(), opened: false });
     }
 
     /// The member's disk has just been read.
@@ -64,8 +64,8 @@ impl Living {
             (Role::Truck | Role::Drone, _) => self.say(format!("{name} passes, and takes on its summary.")),
             _ => {}
         }
-        if self.holdings[member].published.contains(&record) && !std::mem::replace(&mut followed.published, true) {
-            self.say(format!("{name} has it in an edition, which carries one district's summaries to the others."));
+        if self.holdings[member].in_cores.contains(&record) && !std::mem::replace(&mut followed.is_abroad, true) {
+            self.say(format!("{name} has it as a core, which carries one district's summaries to the others."));
         }
         if is_writer {
             self.ask_stage(member, &mut followed)?;

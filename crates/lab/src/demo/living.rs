@@ -73,9 +73,9 @@ impl Living {
         let along_the_river =
             |camp| CampSpec { camp: recipe.camp(camp), x_km: camp as f64 * CAMPS_APART_KM, y_km: 0.0, district: None };
         scenario.camps = (0..recipe.camps).map(along_the_river).collect();
-        let mut settings = Settings { progress: options.progress.clone(), threads: 1, ..Settings::default() };
+        let settings = Settings { progress: options.progress.clone(), threads: 1, ..Settings::default() };
         if options.districts {
-            divide(&recipe, &mut scenario, &mut settings);
+            divide(&recipe, &mut scenario);
         }
         let mut valley = Valley::new(&scenario, host, settings)?;
         valley.run_until(SETTLE)?;
@@ -260,14 +260,12 @@ impl Living {
     }
 }
 
-/// The border is just below the middle camp. The laptop above that camp publishes, because the drone calls there.
-fn divide(recipe: &Recipe, scenario: &mut Scenario, settings: &mut Settings) {
+/// The border is just below the middle camp.
+fn divide(recipe: &Recipe, scenario: &mut Scenario) {
     let middle = recipe.camps / 2;
     for (number, camp) in scenario.camps.iter_mut().enumerate() {
         camp.district = Some(if number <= middle { "Upper Valley" } else { "Lower Valley" }.into());
     }
-    let publisher = recipe.laptop(middle - 1);
-    settings.publishers.extend(scenario.devices.iter().position(|spec| Some(&spec.device) == publisher.as_ref()));
 }
 
 fn member(host: &Processes, index: usize, spec: DeviceSpec) -> Result<Member, LabError> {

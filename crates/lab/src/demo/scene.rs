@@ -77,8 +77,8 @@ pub struct Followed {
     pub sighting: Sighting,
     /// The last that its writer said.
     pub stage: Stage,
-    /// Some disk has it in an edition.
-    pub published: bool,
+    /// Some disk has it as a core.
+    pub is_abroad: bool,
     /// The shelters at which a search has listed it.
     pub found_at: Vec<String>,
     /// The farthest shelter has shown all of it.

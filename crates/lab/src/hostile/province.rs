@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 
 use super::world::{Draw, World, tell};
 
-/// It is twice the longest timer, after which a segment that has no edition goes to every district.
+/// It is twice the longest timer, after which a text that is not lasting goes to every district.
 const HEALING: &str = "20d";
 /// Besides the trouble that a world is about, it has each of the others with these odds.
 const ODDS_OF_MORE_TROUBLE: f64 = 0.12;

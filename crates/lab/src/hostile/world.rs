@@ -55,7 +55,7 @@ pub struct Draw {
     #[arg(long, conflicts_with = "crowded_radio")]
     pub patchy: bool,
     /// Draw worlds of two to four districts, whose vehicles keep to routes.
-    // It is the only kind of world with editions. It is off so that a seed keeps its world. Turn it on after any change
+    // It is the only kind of world with cores. It is off so that a seed keeps its world. Turn it on after any change
     // to how districts exchange news. See journal/hostile-districts.md.
     #[arg(long, conflicts_with_all = ["crowded_radio", "patchy", "aftermath"])]
     pub districts: bool,
@@ -63,13 +63,13 @@ pub struct Draw {
     #[arg(long, requires = "districts")]
     pub trouble: Option<Trouble>,
     /// Give every district three shelters or more, unless that is its trouble.
-    // A smaller district sends its segments abroad for lasting copies, which can hide a fault in editions. It is off so
-    // that a seed keeps its world. Try both after a change to editions. See journal/hostile-districts.md.
+    // A smaller district sends its segments abroad for lasting copies, which can hide a fault in cores. It is off so
+    // that a seed keeps its world. Try both after a change to cores. See journal/hostile-districts.md.
     #[arg(long, requires = "districts")]
     pub large: bool,
     /// Join one to three pairs of shelters by thin links, within a district or across a border.
     // Nothing else tests thin links under faults. It is off because each world takes longer. Turn it on after a change to
-    // thin links or to editions. See journal/hostile-districts.md.
+    // thin links or to cores. See journal/hostile-districts.md.
     #[arg(long, requires = "districts")]
     pub thin_links: bool,
     /// Have each shelter send for two records before the healing.

@@ -1,7 +1,7 @@
 //! One real shelter and one real handheld hub take in the news of a whole province.
 //!
 //! Every device is enrolled, but only eight run: those two, two more shelters whose receipts let the handheld drop old
-//! editions, and four trucks. The other districts' editions are made directly and loaded onto the trucks. So the figures
+//! cores, and four trucks. The other districts' cores are made directly and loaded onto the trucks. So the figures
 //! leave out the segments and receipts of a full-sized home district.
 
 mod news;
@@ -10,7 +10,7 @@ use std::sync::mpsc::sync_channel;
 use std::time::{Duration, Instant};
 
 use floodline_api::{DeviceId, Kind, MAX_RESULTS, Reply, Request, Search, Status};
-use floodline_fleet::Role;
+use floodline_fleet::{Enrolment, Role};
 use floodline_record::Timestamp;
 use floodline_replica::press::Press;
 use floodline_replica::staging::Staging;
@@ -134,9 +134,9 @@ impl Intake {
             let rounds = || (0..=self.days).flat_map(|day| (0..PASSES_A_DAY).map(move |pass| (day, pass)));
             scope.spawn(move || rounds().all(|round| sender.send(self.write(&mut districts, start, round)).is_ok()));
             let mut people = Vec::new();
-            for ((day, pass), (editions, sought)) in rounds().zip(news) {
+            for ((day, pass), (cores, sought)) in rounds().zip(news) {
                 people.extend(sought);
-                cast.others.load_vehicles(editions);
+                cast.others.load_vehicles(cores);
                 deliver(&mut valley, (day, pass))?;
                 if pass + 1 == PASSES_A_DAY {
                     each_day(measure(&mut valley, day, &people, enrolment_bytes)?);
@@ -177,6 +177,8 @@ impl Intake {
 
     fn districts(&self, province: &Founding, settings: &Settings) -> Vec<District> {
         let map = province.members[0].fleet.map.as_ref().expect("the camps are mapped");
+        let is_truck = |it: &&Enrolment| it.certificate.claims.role == Role::Truck;
+        let truck = province.members.iter().find(is_truck).expect("four trucks run");
         let districts = province.members[RUNNING..].chunks(self.camps_a_district * DEVICES_A_CAMP).enumerate();
         let districts = districts.map(|(number, members)| {
             let district = map.first_district(&members[0].certificate.claims).expect("its camp is mapped");
@@ -184,7 +186,7 @@ impl Intake {
                 (format!("Camp{number}"), camp.iter().map(|member| member.certificate.claims.device).collect())
             });
             District::new(
-                Press::new(district, members[0].clone(), members[1].clone()),
+                Press::new(district, [members[0].clone(), truck.clone()]),
                 camps,
                 settings.draw("news", number),
             )
@@ -192,7 +194,7 @@ impl Intake {
         districts.collect()
     }
 
-    /// All the districts' editions for one pass.
+    /// All the districts' cores for one pass.
     fn write(&self, districts: &mut [District], start: i64, (day, pass): (i64, usize)) -> (Vec<Freight>, Vec<Sought>) {
         let a_day = match day {
             0 => self.existing,
@@ -207,8 +209,8 @@ impl Intake {
             }
             district.write(&self.names, now, a_day / PASSES_A_DAY / self.districts, day == 0)
         });
-        let (editions, sought): (Vec<_>, Vec<_>) = news.unzip();
-        (editions.concat(), sought.into_iter().flatten().collect())
+        let (cores, sought): (Vec<_>, Vec<_>) = news.unzip();
+        (cores.concat(), sought.into_iter().flatten().collect())
     }
 }
 

@@ -1,4 +1,4 @@
-//! The writes of one distant district, as editions.
+//! The writes of one distant district, as cores.
 //!
 //! Of 100 updates, 24 are new people or sightings, 28 change a roster, 42 change a count and 6 correct a status.
 //! Every device restarts daily, so each day has new writers and new streams.
@@ -16,8 +16,8 @@ use serde_json::{Value, json};
 use super::Names;
 use crate::scenario::words::{ITEMS, place, prose};
 
-/// About what a publisher of a province's district gathers between two border contacts.
-const UPDATES_AN_EDITION: usize = 5000;
+/// A camp with more updates than this between two passes seals them as several segments.
+const UPDATES_A_CORE: usize = 5000;
 /// A full roster is followed by a new one.
 const GUESTS_A_ROSTER: usize = 200;
 
@@ -58,7 +58,6 @@ impl District {
     }
 
     pub fn restart_devices(&mut self) {
-        self.press.restart(self.rng.r#gen());
         for last in self.camps.iter_mut().flat_map(|camp| &mut camp.writers) {
             last.writer.incarnation = self.rng.r#gen();
         }
@@ -75,8 +74,8 @@ impl District {
         let a_camp = count.div_ceil(self.camps.len()).max(1);
         let mut slices = Vec::new();
         for camp in &mut self.camps {
-            for first in (0..a_camp).step_by(UPDATES_AN_EDITION) {
-                let updates = (first..a_camp.min(first + UPDATES_AN_EDITION)).map(|number| {
+            for first in (0..a_camp).step_by(UPDATES_A_CORE) {
+                let updates = (first..a_camp.min(first + UPDATES_A_CORE)).map(|number| {
                     let at = Timestamp(now.0 - 60 * (a_camp - number) as i64 + self.rng.gen_range(0..60));
                     camp.write(&mut self.rng, names, at, only_people)
                 });
@@ -86,8 +85,7 @@ impl District {
         }
         let mut creates = slices.choose(&mut self.rng).into_iter().flat_map(|it| &it.1).filter(|it| it.is_create());
         let sought = creates.find_map(|create| Some(Sought { name: create.names().next()?.1, record: create.id }));
-        let editions = slices.chunks((UPDATES_AN_EDITION / a_camp).max(1)).map(|slices| self.press.print(slices));
-        (editions.collect(), sought)
+        (slices.into_iter().map(|(hub, updates)| self.press.print(hub, updates)).collect(), sought)
     }
 }
 

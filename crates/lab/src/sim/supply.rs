@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::device::Device;
 use crate::{Founding, Host, LabError, Settings};
 
-/// All devices take an edition within one pass, and a whole province's would not fit in memory decoded.
+/// All devices take a core within one pass, and a whole province's would not fit in memory decoded.
 const REMEMBERED_SLICES: usize = 256;
 
 #[derive(Default)]

@@ -16,13 +16,13 @@ fn until(what: &str, mut met: impl FnMut() -> bool) {
 }
 
 #[test]
-fn with_districts_its_sighting_crosses_the_border_in_an_edition_and_is_opened_there() {
+fn with_districts_its_sighting_crosses_the_border_as_a_core_and_is_opened_there() {
     let host = Processes::new(&find_program().unwrap(), &std::env::temp_dir(), false).unwrap();
     let options = Options { port: 0, speed: 10_000.0, districts: true, ..Options::default() };
     let demo = Demo::start(host, options, |_| {}).unwrap();
     until("every shelter finds it", || demo.scene().followed.is_some_and(|it| it.found_at.len() == 4 && it.opened));
     let story = demo.scene().story;
-    assert!(story.iter().any(|line| line.text.contains("has it in an edition")), "{story:#?}");
+    assert!(story.iter().any(|line| line.text.contains("has it as a core")), "{story:#?}");
 }
 
 #[test]

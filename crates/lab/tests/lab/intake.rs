@@ -4,7 +4,7 @@ use floodline_lab::intake::{Intake, Names};
 use floodline_lab::{Processes, Settings, find_program};
 
 #[test]
-fn real_devices_take_in_every_edition_across_restarts_and_the_shelter_finds_the_names() {
+fn real_devices_take_in_every_core_across_restarts_and_the_shelter_finds_the_names() {
     let host = Processes::new(&find_program().unwrap(), &std::env::temp_dir(), false).unwrap();
     let names = Names::default();
     let intake = Intake { districts: 2, camps_a_district: 2, existing: 160, peak_updates_a_day: 1600, days: 2, names };

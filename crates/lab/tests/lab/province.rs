@@ -37,7 +37,7 @@ fn worlds_with_thin_links_and_fetches_keep_every_promise() {
 
 /// `scripts/planted-bugs` shows that each story fails without its rule.
 #[test]
-fn editions_keep_their_ordering_rules() {
+fn news_crosses_borders_in_order() {
     let files = stories_in("editions");
     assert!(!files.is_empty());
     files.par_iter().for_each(|file| assert_ends_well(&std::fs::read_to_string(file).unwrap(), &Simulator));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use floodline_context::rows::{decode, encode, fingerprint};
-use floodline_record::{Coder, Update, Writer, unpack};
+use floodline_record::{Coder, Digest, Update, Writer, unpack};
 use serde::{Deserialize, Serialize};
 
 use crate::segment::Runs;
@@ -13,13 +13,28 @@ use crate::{PreviousHash, Proof, Sealed};
 #[derive(Serialize, Deserialize)]
 pub(super) struct Delta {
     /// The fingerprint of the segment's stored bytes.
-    restores: [u8; 8],
-    /// The signature of each run.
-    signatures: Vec<WriterSignature>,
-    /// The hash that a run starts from, by the run's number, unless that is where its writer's last run ended.
-    ties: BTreeMap<usize, PreviousHash>,
-    /// The segment with no runs, and with its updates coded by the stream's model.
+    pub restores: [u8; 8],
+    pub parts: Parts,
+    /// The segment without those parts, and with its updates coded by the stream's model.
     pub sealed: Sealed,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Parts {
+    Runs {
+        /// The signature of each run.
+        signatures: Vec<WriterSignature>,
+        /// The hash that a run starts from, by the run's number, unless that is where its writer's last run ended.
+        ties: BTreeMap<usize, PreviousHash>,
+    },
+    /// The delta is of the segment's skeleton, which lacks these. See [`super::skeleton`].
+    Digests(Vec<Digest>),
+}
+
+impl Default for Parts {
+    fn default() -> Self {
+        Self::Runs { signatures: Vec::new(), ties: BTreeMap::new() }
+    }
 }
 
 /// A segment's stored bytes, which are not verified yet.
@@ -60,7 +75,7 @@ impl Codec {
             runs[run].before
         })?;
         let signatures = runs.into_iter().map(|run| run.signature).collect();
-        Some(encode(&Delta { restores: fingerprint(segment), signatures, ties, sealed }))
+        Some(encode(&Delta { restores: fingerprint(segment), parts: Parts::Runs { signatures, ties }, sealed }))
     }
 
     /// After a failure the codec is of no further use.
@@ -76,16 +91,17 @@ impl Codec {
     pub fn learn(&mut self, delta: &[u8]) -> Option<(Delta, Vec<Update>)> {
         let mut delta: Delta = decode(delta)?;
         let updates = self.coder.decode(&delta.sealed.packed).ok()?;
-        self.follow_runs(&updates, delta.signatures.len(), |run, expected| {
-            let before = delta.ties.get(&run).copied().unwrap_or(expected);
-            delta.sealed.runs.push(Proof { before, signature: delta.signatures[run].clone() });
+        let Parts::Runs { signatures, ties } = &delta.parts else { return None };
+        self.follow_runs(&updates, signatures.len(), |run, expected| {
+            let before = ties.get(&run).copied().unwrap_or(expected);
+            delta.sealed.runs.push(Proof { before, signature: signatures[run].clone() });
             before
         })?;
         Some((delta, updates))
     }
 
     /// Extends each writer's hash chain. `start` is given each run's number and expected start, and returns the true one.
-    /// An edition has no runs.
+    /// A skeleton has no runs.
     fn follow_runs<'a>(
         &mut self,
         updates: impl IntoIterator<Item = &'a Update>,

@@ -1,10 +1,11 @@
-//! A *delta* is a segment or an edition that is coded against the earlier ones of its stream, in about a third fewer bytes.
+//! A *delta* is a segment or a core that is coded against the earlier ones of its stream, in about a third fewer bytes.
 //!
 //! It exists only on a link. The receiver turns it back into the stored bytes, which decode alone, and verifies those as
 //! usual. Nothing here is stored or trusted, and a device that cannot restore a delta asks for the segment whole.
 //! See journal/edition-coding.md.
 
 mod codec;
+mod skeleton;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -38,6 +39,8 @@ const MAX_REFUSED: usize = 32;
 pub struct Deltas {
     /// Zero on a device that uses no deltas.
     budget: usize,
+    /// The fleet has several districts, so the models learn only what a segment and its core have in common.
+    of_skeletons: bool,
     bytes: usize,
     /// By the position at which the model starts, each with the value of `additions` when it last grew.
     windows: BTreeMap<Position, (u64, Window)>,
@@ -82,6 +85,17 @@ impl Deltas {
         Self { budget, unlearnt: (budget > 0 && has_log).then_some(0), ..Self::default() }
     }
 
+    /// The fleet has several districts from now on. Returns whether that is news, in which case the log is learnt again.
+    pub fn expect_cores(&mut self, has_log: bool) -> bool {
+        let is_news = !self.of_skeletons;
+        if is_news {
+            std::mem::take(&mut self.windows).into_values().for_each(|(_, window)| window.discard());
+            let unlearnt = (self.budget > 0 && has_log).then_some(0);
+            *self = Self { budget: self.budget, of_skeletons: true, unlearnt, ..Self::default() };
+        }
+        is_news
+    }
+
     pub fn is_learning(&self) -> bool {
         self.unlearnt.is_some()
     }
@@ -91,8 +105,10 @@ impl Deltas {
         (self.budget > 0 && !self.is_learning()).then(|| self.refused.iter().copied().collect())
     }
 
-    pub fn get(&self, span: Span) -> Option<&[u8]> {
-        self.noted(span).filter(|delta| !delta.is_empty())
+    /// The delta of the `segment` that has this span.
+    pub fn get(&self, checks: &Checks, span: Span, segment: &[u8]) -> Option<Vec<u8>> {
+        let delta = self.noted(span).filter(|delta| !delta.is_empty())?;
+        if self.of_skeletons { skeleton::dress_delta(checks, delta, segment) } else { Some(delta.to_vec()) }
     }
 
     fn noted(&self, span: Span) -> Option<&[u8]> {
@@ -143,7 +159,7 @@ impl Deltas {
         let Some(kept) = self.steps_before(span).filter(|_| workers.take_on(span)) else {
             return Job::Done(conversion);
         };
-        let (checks, updates, empty) = (checks.clone(), updates.map(<[_]>::to_vec), Window::default());
+        let (checks, updates, empty) = (checks.clone(), updates.map(<[_]>::to_vec), Window::new(self.of_skeletons));
         let prepare = self.windows.get(&window_of(span.end())).map_or(&empty, |(_, window)| window).prepare(kept);
         workers.start(span, move || {
             let updates = updates.as_ref().map(|updates| Vec::from_iter(updates.iter().map(Arc::as_ref)));
@@ -181,7 +197,7 @@ impl Deltas {
 
     fn add(&mut self, checks: &Checks, span: Span, form: Form, prepared: Option<Prepared>) -> Option<Restored> {
         let (kept, start) = (self.steps_before(span)?, window_of(span.end()));
-        let (_, mut window) = self.windows.remove(&start).unwrap_or_default();
+        let (_, mut window) = self.windows.remove(&start).unwrap_or_else(|| (0, Window::new(self.of_skeletons)));
         self.bytes -= window.bytes();
         let segment = window.add(checks, kept, span, form, prepared);
         if segment.is_some() {

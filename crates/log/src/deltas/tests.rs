@@ -66,13 +66,13 @@ fn a_delta_restores_the_very_bytes_whether_or_not_the_work_is_shared() {
     let sizes = [Checks::default(), Checks::remembering()].map(|checks| {
         let (sender, mut receiver) = (knowing(&checks, &segments), knowing(&checks, &segments[..1]));
         for (span, segment) in &segments[1..] {
-            let delta = sender.get(*span).unwrap();
+            let delta = sender.noted(*span).unwrap();
             assert!(delta.len() < segment.len() / 3);
             // The second time is as after a segment for which there was no room.
             for _ in 0..2 {
                 assert_eq!(receiver.restore(&checks, *span, delta).as_ref(), Some(segment));
             }
-            assert_eq!(receiver.get(*span), Some(delta));
+            assert_eq!(receiver.noted(*span), Some(delta));
         }
         (sender.bytes, receiver.bytes)
     });
@@ -83,8 +83,8 @@ fn a_delta_restores_the_very_bytes_whether_or_not_the_work_is_shared() {
 fn a_changed_delta_restores_nothing_else_and_a_whole_segment_mends_the_stream() {
     let (segments, checks) = (segments(), Checks::default());
     let (sender, (span, segment)) = (knowing(&checks, &segments), &segments[1]);
-    for at in (0..sender.get(*span).unwrap().len()).step_by(37) {
-        let (mut receiver, mut delta) = (knowing(&checks, &segments[..1]), sender.get(*span).unwrap().to_vec());
+    for at in (0..sender.noted(*span).unwrap().len()).step_by(37) {
+        let (mut receiver, mut delta) = (knowing(&checks, &segments[..1]), sender.noted(*span).unwrap().to_vec());
         delta[at] ^= 0x41;
         match receiver.restore(&checks, *span, &delta) {
             Some(restored) => assert_eq!(&restored, segment),
@@ -92,7 +92,7 @@ fn a_changed_delta_restores_nothing_else_and_a_whole_segment_mends_the_stream() 
         }
         receiver.note_stored(&checks, *span, segment);
         let (span, segment) = &segments[2];
-        assert_eq!(receiver.restore(&checks, *span, sender.get(*span).unwrap()).as_ref(), Some(segment));
+        assert_eq!(receiver.restore(&checks, *span, sender.noted(*span).unwrap()).as_ref(), Some(segment));
     }
 }
 
@@ -104,10 +104,10 @@ fn a_segment_that_is_packed_as_columns_does_not_end_its_streams_deltas() {
     sealed.packed = pack(unpack(&sealed.packed).unwrap().iter());
     segments[1].1 = encode(&sealed);
     let (sender, mut receiver) = (knowing(&checks, &segments), knowing(&checks, &segments[..2]));
-    assert_eq!(sender.get(segments[1].0), None);
+    assert_eq!(sender.get(&checks, segments[1].0, &segments[1].1), None);
     let (span, segment) = &segments[2];
     for _ in 0..2 {
-        assert_eq!(receiver.restore(&checks, *span, sender.get(*span).unwrap()).as_ref(), Some(segment));
+        assert_eq!(receiver.restore(&checks, *span, sender.noted(*span).unwrap()).as_ref(), Some(segment));
     }
 }
 

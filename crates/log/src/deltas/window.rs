@@ -8,6 +8,7 @@ use floodline_context::version::Span;
 use floodline_record::Update;
 
 use super::codec::{Codec, Restored};
+use super::skeleton;
 
 /// A model takes at least 300 KB, and a window with fewer updates than this is decoded again in a few milliseconds.
 const FEW_UPDATES: u32 = 256;
@@ -35,6 +36,7 @@ impl Step {
 type Converted = (Vec<u8>, Arc<Step>);
 /// That, and the segment's updates if they have just been decoded. They are too large to share through [`Checks`].
 type Outcome = (Arc<Converted>, Option<Vec<Update>>);
+type Converter = fn(&Checks, &[Arc<Step>], Span, Form) -> Option<Outcome>;
 
 /// A conversion that was made ahead. It counts only if the steps before it are still the same.
 pub(super) struct Prepared {
@@ -53,9 +55,15 @@ pub(super) enum Form<'a> {
 pub(super) struct Window {
     steps: Vec<Arc<Step>>,
     delta_bytes: usize,
+    /// Its steps are those of the segments' skeletons.
+    of_skeletons: bool,
 }
 
 impl Window {
+    pub fn new(of_skeletons: bool) -> Self {
+        Self { of_skeletons, ..Self::default() }
+    }
+
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         self.delta_bytes + 256 * self.steps.len() + self.steps.last().map_or(0, |step| step.codec_bytes)
@@ -74,11 +82,15 @@ impl Window {
 
     /// The work of converting a segment that follows the first `kept` steps, for any thread to do.
     pub fn prepare(&self, kept: usize) -> impl FnOnce(&Checks, Span, Form) -> Prepared + use<> {
-        let earlier = self.steps[..kept].to_vec();
+        let (earlier, convert) = (self.steps[..kept].to_vec(), self.converter());
         move |checks, span, form| Prepared {
             after: key_after(&earlier),
             converted: convert(checks, &earlier, span, form),
         }
+    }
+
+    fn converter(&self) -> Converter {
+        if self.of_skeletons { convert_skeleton } else { convert }
     }
 
     /// Adds a segment after the first `kept` steps, in place of any later ones.
@@ -90,7 +102,7 @@ impl Window {
         form: Form,
         prepared: Option<Prepared>,
     ) -> Option<Restored> {
-        let earlier = &self.steps[..kept];
+        let (earlier, convert) = (&self.steps[..kept], self.converter());
         let prepared = prepared.filter(|it| it.after == key_after(earlier));
         let (converted, updates) = prepared.map_or_else(|| convert(checks, earlier, span, form), |it| it.converted)?;
         let (bytes, step) = Arc::unwrap_or_clone(converted);
@@ -110,6 +122,21 @@ impl Window {
 
 fn key_after(steps: &[Arc<Step>]) -> [u8; 32] {
     steps.last().map_or([0; 32], |step| step.key)
+}
+
+fn convert_skeleton(checks: &Checks, earlier: &[Arc<Step>], span: Span, form: Form) -> Option<Outcome> {
+    let (bare, updates) = match form {
+        Form::Stored(segment, updates) => {
+            convert(checks, earlier, span, Form::Stored(&skeleton::of_segment(checks, segment, updates)?, updates))
+        }
+        Form::Delta(delta) => convert(checks, earlier, span, Form::Delta(&skeleton::of_delta(delta)?)),
+    }?;
+    let (bytes, step) = Arc::unwrap_or_clone(bare);
+    let Restored { bytes, updates } = match form {
+        Form::Stored(segment, _) => Restored { bytes: segment.to_vec(), updates: None },
+        Form::Delta(delta) => skeleton::dress_segment(checks, delta, Restored { bytes, updates })?,
+    };
+    Some((Arc::new((bytes, step)), updates))
 }
 
 fn convert(checks: &Checks, earlier: &[Arc<Step>], span: Span, form: Form) -> Option<Outcome> {

@@ -102,7 +102,7 @@ impl Replica {
             !self.body_store.held().covers(body_range) && !holders.sites().is_empty() && !holders.is_custodied()
         };
         let body_ranges =
-            self.log.items_from(0).filter(|(_, item)| item.sealed).flat_map(|(_, item)| BodyRange::both(item.span));
+            self.log.signed_items().filter(|(_, item)| item.sealed).flat_map(|(_, item)| BodyRange::both(item.span));
         for body_range in body_ranges.filter(is_short).collect::<Vec<_>>() {
             if self.fits(Use::Notice, 0) {
                 self.body_store.store_bodiless(&mut *self.cx.disk, &self.log, body_range, self.cx.now);

@@ -21,7 +21,7 @@ pub(super) fn bare_summaries(held: BodyReader, gossip: &GossipState) -> Vec<(Spa
     let is_held = |body_range| {
         held.body_store.held().covers(body_range) || gossip.holders_of(held.membership, body_range).count() > 0
     };
-    let spans = held.log.items_from(0).map(|(_, item)| item.span).filter(|span| span.first == span.last);
+    let spans = held.log.signed_items().map(|(_, item)| item.span).filter(|span| span.first == span.last);
     let unheld: Vec<_> = spans.filter(|&span| !BodyRange::both(span).into_iter().all(is_held)).collect();
     let mut bare = Vec::new();
     for span in unheld {

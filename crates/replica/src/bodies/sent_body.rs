@@ -153,7 +153,7 @@ mod tests {
     }
 
     #[test]
-    fn a_record_from_an_edition_has_no_digest_and_opens_by_its_writers_proof() {
+    fn a_record_from_a_core_has_no_digest_and_opens_by_its_writers_proof() {
         let (mut bed, [sighting, _]) = sent_for();
         let abroad = &bed.devices[ABROAD];
         assert_eq!(abroad.log.index().get(&*abroad.cx.disk, sighting).unwrap().bodies()[&sighting], Digest::OMITTED);

@@ -18,9 +18,12 @@ pub(crate) fn is_by_shelter(membership: &Membership, record: &Record, by: Update
     is_trusted(by) && is_trusted(record.original(by))
 }
 
+/// An update for which only revoked devices have vouched may be theirs, whatever writer it names.
 pub(crate) fn is_by_revoked(membership: &Membership, record: &Record, by: UpdateId) -> bool {
     membership.verdicts.has_revocations()
-        && [by, record.original(by)].iter().any(|id| membership.is_revoked(id.writer.device))
+        && [by, record.original(by)]
+            .iter()
+            .any(|&id| membership.is_revoked(id.writer.device) || membership.is_unproved(id))
 }
 
 /// Whether it would be a shelter's word, but for a revocation.

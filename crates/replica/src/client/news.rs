@@ -98,11 +98,9 @@ impl<'a> News<'a> {
         news
     }
 
-    /// The district that a hub's streams date. Only its publishers speak for a district, unless it has none.
+    /// The district that a hub's streams date. A vehicle may be in any, so it dates none.
     fn speaks_for(&self, hub: DeviceId) -> Option<DistrictId> {
-        let map = self.membership.map.as_ref()?;
-        let district = map.of_camp(self.membership.camp_served_by(hub)?)?;
-        (map.is_certified(hub, district) || map.district(district)?.publishers.is_empty()).then_some(district)
+        self.membership.map.as_ref()?.of_camp(self.membership.camp_served_by(hub)?)
     }
 
     fn of_camps(&self, is_listed: impl Fn(CampId) -> bool) -> Vec<CampNews> {

@@ -57,7 +57,7 @@ impl Replica {
     pub(crate) fn publish_anchor(&mut self) {
         let is_needed = match self.me.role {
             Role::Shelter => self.gossip.on(Topic::Anchor).next().is_some(),
-            // No receipt speaks of the summaries that it has in editions.
+            // No receipt speaks of the summaries that it has in cores.
             Role::Truck if self.membership.is_divided() && self.gossip.on(Topic::Anchor).next().is_some() => true,
             _ => self.room != Room::Ample || self.log_holes.has_any(),
         };

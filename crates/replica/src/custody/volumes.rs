@@ -49,7 +49,7 @@ pub(crate) fn review_old(
     if !gossip.has_old_volumes() {
         return false;
     }
-    let summaries = log.items_from(0).flat_map(|(_, item)| BodyRange::both(item.span));
+    let summaries = log.signed_items().flat_map(|(_, item)| BodyRange::both(item.span));
     let here = summaries.chain(body_store.bundles.keys().copied()).chain(hub.awaited());
     let here: Vec<_> = here
         .filter(|body_range| {

@@ -12,7 +12,7 @@ use crate::membership::Site;
 /// A device that has met only another district for this long joins it. Most camps see a vehicle at least daily.
 const JOIN_AFTER: Millis = Millis::hours(24);
 /// The same for a hub that meets only border carriers. It is longer, because such a hub is usually just waiting for
-/// its own district's vehicles, and a border carrier that it draws into a district has less room for editions.
+/// its own district's vehicles, and a border carrier that it draws into a district has less room for cores.
 const JOIN_THROUGH_BORDER_AFTER: Millis = Millis::hours(72);
 /// A vehicle's district is the one that has most of the last camps that it visited. This is about two rounds of a beat.
 const CAMPS_REMEMBERED: usize = 8;

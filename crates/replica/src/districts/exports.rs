@@ -1,6 +1,6 @@
 //! Making writes lasting at other districts' shelters, when their own district cannot.
 //!
-//! An exported bundle is offered to peers in any district, and brings its segment to those that have only the edition.
+//! An exported bundle is offered to peers in any district, and brings its segment to those that have only the core.
 //! The foreign shelters' receipts stay in their own district. They come back along the bundle's path, because each holder
 //! names the bundles for which it awaits receipts, and its peers send the few notices that prove the most.
 

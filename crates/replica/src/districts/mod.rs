@@ -3,6 +3,9 @@
 mod affiliation;
 mod asking;
 mod completion;
+#[cfg(test)]
+mod core_tests;
+pub(crate) mod disputes;
 mod exports;
 #[cfg(test)]
 mod new_map_tests;
@@ -12,6 +15,7 @@ mod routes;
 mod scoping;
 #[cfg(test)]
 mod scoping_tests;
+mod stays;
 #[cfg(test)]
 mod tests;
 mod unbundled;
@@ -30,16 +34,26 @@ pub(crate) use self::completion::first_body;
 pub(crate) use self::exports::{ADRIFT_AFTER, proofs};
 pub(crate) use self::routes::Routes;
 pub(crate) use self::scoping::Scoping;
+pub(crate) use self::stays::{Scope, Stays};
 pub(crate) use self::unbundled::Unbundled;
 use crate::Millis;
 use crate::context::Context;
 use crate::link::message::{Bond, Message};
 use crate::link::{Link, Links, Peer};
+use crate::log::Log;
 use crate::membership::Membership;
 use crate::storage::rows::Rows;
 use crate::timers::Timer;
 
 const LEARNER: &[u8] = b"district";
+
+/// The parts of a replica that say what belongs to its district.
+#[derive(Clone, Copy)]
+pub(crate) struct Surroundings<'a> {
+    pub log: &'a Log,
+    pub membership: &'a Membership,
+    pub districts: &'a Districts,
+}
 
 pub(crate) struct Districts {
     me: Claims,

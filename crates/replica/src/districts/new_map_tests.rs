@@ -99,13 +99,13 @@ fn a_district_that_a_map_leaves_with_two_camps_exports_its_texts() {
 }
 
 #[test]
-fn a_camp_that_a_map_moves_exports_the_texts_that_it_had_published() {
+fn a_camp_that_a_map_moves_exports_the_texts_whose_cores_had_left() {
     for comes_as_a_file in [false, true] {
         let mut bed = province([HILLS, HILLS, HILLS, COAST, COAST, COAST, COAST]);
         let ([hills, _, border], [weir, quay]) = (TRUCKS, TOWNS);
         let record = sight(&mut bed, quay, 0);
-        // The truck witnesses the edition, and leaves before it is given the text.
-        bed.meet_until(border, quay, |devices| !devices[border].log.cuts().is_empty());
+        // The truck takes the core, and leaves before it is given the text.
+        bed.meet_until(border, quay, |devices| devices[border].log.heads().has(record));
         let truck = &mut bed.devices[border];
         let bundles = Vec::from_iter(truck.body_store.bundles.keys().copied());
         truck.body_store.evict(&mut *truck.cx.disk, &truck.log, &released(&bundles));

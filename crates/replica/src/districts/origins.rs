@@ -1,7 +1,7 @@
 //! The district in which each body was placed, which is where its holders are.
 //!
 //! That is its writer's district on the map, unless the writer has moved. So only the moves are stored, as this device
-//! notices them: an update of that writer's came in another district's edition, or in one of this district's segments.
+//! notices them: an update of that writer's came in another district's core, or in one of this district's segments.
 
 use std::collections::BTreeMap;
 

@@ -17,12 +17,11 @@ use super::exports::{self, MAX_AWAITED};
 use super::origins::Origins;
 use super::receipt_requests::ReceiptRequests;
 use super::routes::{RouteTable, Routes};
-use super::{AskDetails, Audience, Audiences, Districts};
+use super::{AskDetails, Audience, Audiences, Districts, Surroundings};
 use crate::bodies::{Addenda, Answers, BodyStore, FetchRequests};
 use crate::context::Context;
 use crate::custody::Standing;
 use crate::custody::holdings::{BodyRange, Lane};
-use crate::editions::Surroundings;
 use crate::gossip::state::{GossipState, NoticeKey, Topic, Versions};
 use crate::link::message::SyncMessage;
 use crate::link::{Links, Peer};
@@ -163,7 +162,7 @@ impl Scoping {
             let carriers = districts.border_carriers_if_needed(cx.now);
             let mut asking = std::mem::take(&mut self.asking);
             asking.review(cx, asks, |body| {
-                // A neighbour may have published the body's segment, so the edition alone does not say where it is.
+                // A neighbour may have carried the body's segment out, so its core alone does not say where it is.
                 let places = [self.origins.of(membership, body), membership.first_district(body.writer.device)];
                 let routes = places.into_iter().flatten().map(|district| self.audience_to(districts, district));
                 routes
@@ -196,17 +195,17 @@ impl Scoping {
         }
     }
 
-    /// The log has gained updates, from an edition of that district, or with `None`, from this district's own streams.
+    /// The log has gained updates, from a core of that district, or with `None`, from this district's own streams.
     pub fn note_updates(
         &mut self,
         cx: &mut Context,
         districts: &Districts,
         membership: &Membership,
         log: &IndexedLog,
-        edition_of: Option<DistrictId>,
+        from_abroad: Option<DistrictId>,
         updates: &[&Arc<Update>],
     ) {
-        if let Some(origin) = edition_of.or(districts.own()) {
+        if let Some(origin) = from_abroad.or(districts.own()) {
             for update in updates.iter().filter(|update| update.body.is_some()) {
                 self.origins.note(&mut *cx.disk, membership, update.id, origin);
             }

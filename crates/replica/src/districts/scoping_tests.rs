@@ -198,7 +198,7 @@ fn news_is_dated_by_camp_at_home_and_by_district_elsewhere() {
     let Reply::Status(status) = bed.ask(SOUTH.town, Request::Status) else { panic!("there is always a status") };
     let listed = Vec::from_iter(status.news.iter().map(|it| (&*it.camp, it.district, it.device.as_deref())));
     let camps = ["camp-8", "camp-9", "camp-10"].map(|camp| (camp, false, None));
-    let districts = [("district-0 (district)", true, Some("shelter-0")), ("district-1 (district)", true, None)];
+    let districts = [("district-0 (district)", true, Some("shelter-2")), ("district-1 (district)", true, None)];
     assert_eq!(listed, [&camps[..], &districts].concat());
     let age = bed.devices[0].cx.wall.0.abs_diff(written.0);
     for said in [status.news[3].age_s, bed.read(SOUTH.town, record).unwrap().news_age_s] {

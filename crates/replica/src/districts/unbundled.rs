@@ -1,19 +1,18 @@
 //! Segments whose bundles were lost with their hub's disk.
 //!
-//! An update with no body is whole in its segment, so it can still become lasting. But a published segment crosses a border
+//! An update with no body is whole in its segment, so it can still become lasting. But a whole segment crosses a border
 //! only with a bundle. So a holder that cannot count on its district makes an empty bundle for one such update, and that
 //! takes the whole segment to three shelters.
 
 use floodline_fleet::Role;
 
-use super::Districts;
 use super::exports::STRANDED_AFTER;
+use super::{Districts, Stays, Surroundings};
 use crate::Millis;
 use crate::bodies::BodyStore;
 use crate::context::Context;
 use crate::custody::Holders;
 use crate::custody::holdings::BodyRange;
-use crate::editions::{Editions, Surroundings};
 use crate::gossip::state::GossipState;
 use crate::log::Offset;
 use crate::version::Span;
@@ -29,8 +28,8 @@ pub(crate) struct Unbundled {
 }
 
 /// Whether the item at that offset is not flooding a district that has three shelters.
-fn is_cut_off(districts: &Districts, editions: &Editions, offset: Offset, now: Millis) -> bool {
-    districts.needs_neighbours(now) || districts.own().is_none_or(|own| !editions.was_taken_in(own, offset))
+fn is_cut_off(districts: &Districts, stays: &Stays, offset: Offset, now: Millis) -> bool {
+    districts.needs_neighbours(now) || districts.own().is_none_or(|own| !stays.was_taken_in(own, offset))
 }
 
 impl Unbundled {
@@ -38,7 +37,7 @@ impl Unbundled {
         &mut self,
         cx: &mut Context,
         Surroundings { log, membership, districts }: Surroundings,
-        editions: &Editions,
+        stays: &Stays,
         gossip: &GossipState,
         body_store: &mut BodyStore,
     ) {
@@ -46,8 +45,8 @@ impl Unbundled {
             return;
         }
         self.next_review = cx.now + REVIEW_EVERY;
-        let [end, stranded] = [GIVEN_UP_AFTER, STRANDED_AFTER].map(|age| editions.older_than(age, cx.now));
-        for (offset, item) in log.items_from(0).take_while(|&(offset, _)| offset < end) {
+        let [end, stranded] = [GIVEN_UP_AFTER, STRANDED_AFTER].map(|age| stays.older_than(age, cx.now));
+        for (offset, item) in log.signed_items().take_while(|&(offset, _)| offset < end) {
             let is_pledged = |body_range| {
                 let pledgers = gossip.holdings().iter().filter(|(_, held)| held.touches(body_range));
                 let holders = Holders::sufficient(membership, pledgers.map(|(&holder, _)| holder));
@@ -56,8 +55,9 @@ impl Unbundled {
             };
             let is_bundled = |span| body_store.has_any_of(span) || BodyRange::both(span).into_iter().any(is_pledged);
             // A keeper may have sealed only the first entries, as a shorter segment. Its bundles bring nothing after those.
-            if log.cuts().covered(item.span.stream) >= item.span.last
-                && is_cut_off(districts, editions, offset, cx.now)
+            if item.sealed
+                && !log.cuts().is_of_editions(item.span.stream)
+                && is_cut_off(districts, stays, offset, cx.now)
                 && !is_bundled(item.span.end().into())
             {
                 let mut last = None;

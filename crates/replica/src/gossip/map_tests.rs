@@ -15,7 +15,9 @@ fn an_edition_stays_valid_under_a_map_that_has_never_heard_of_its_publisher() {
     let shelters = [0, 0, 0, 1, 1, 1].map(|district| (Shelter, Some(district)));
     let mut bed = Testbed::divided(&[&shelters[..], &[(Truck, None)]].concat());
     let sighting = bed.create(publisher, json!({"name": "Ana Ruiz"}));
-    [publisher, far].into_iter().for_each(|stop| bed.meet(carrier, stop));
+    bed.devices[publisher].seal_all();
+    let edition = bed.edition_by([publisher, carrier]);
+    bed.take_drive(far, &[edition], crate::Source::Trusted);
     assert!(bed.read(far, sighting).is_some());
 
     let mut map = DistrictMap { version: 1000, ..bed.devices[far].membership.latest_map.as_ref().unwrap().map.clone() };

@@ -188,7 +188,11 @@ impl Replica {
             Content::Positions(old) => {
                 self.publish_above(version, topic, &old.with_those_of(self.me.device, &self.gossip))
             }
-            Content::BorderCalls(_) => self.publish_above(version, topic, &self.editions.border_level()),
+            Content::BorderCalls => {}
+            Content::Disputes(old) => {
+                self.publish_above(version, topic, &old);
+                crate::log::forks::review_soon(&mut self.cx);
+            }
             Content::Clock(old) => {
                 let all = self.membership.clock_doubts(self.me.device).map_or(old.clone(), |own| own.with(&old));
                 self.publish_above(version, topic, &all)
@@ -309,7 +313,8 @@ impl Replica {
             // A device that has been ignored until now may be in range.
             election::reconsider(&mut self.cx);
         }
-        if let Topic::Fork(_) = pin.0 {
+        let is_about_cores = self.membership.is_divided() && matches!(pin.0, Topic::Ruling(_) | Topic::Disputes);
+        if is_about_cores || matches!(pin.0, Topic::Fork(_)) {
             crate::log::forks::review_soon(&mut self.cx);
         }
         if pin.0 == Topic::Doubts && self.me.role != Role::Handheld {

@@ -23,7 +23,7 @@ use crate::timers::Timer;
 /// A member has one request at a time, so that its fresh writes do not queue behind many bodies.
 const BODIES_A_REQUEST: usize = 8;
 
-/// In a divided fleet each comes with a proof, since the hub may have only an edition of its summary.
+/// In a divided fleet each comes with a proof, since the hub may have only a core of its summary.
 pub(crate) type WritersBodies = BTreeMap<UpdateId, (Body, Option<WriterProof>)>;
 
 /// The bodies that a member has been asked for on its present link, and that are still wanted.

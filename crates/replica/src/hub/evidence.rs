@@ -224,8 +224,9 @@ impl Hub {
         let unmarked = self.ledger.awaited.iter().filter(|(_, (_, told))| is_due(*told));
         let unmarked: BTreeMap<_, _> =
             unmarked.map(|(&(lane, _, writer), &(id, told))| (id, (lane, writer, told))).collect();
-        let is_other =
-            |(position, id): &(Position, _)| unmarked.contains_key(id) && !log.cuts().is_of_editions(position.stream);
+        let is_other = |&(position, id): &(Position, _)| {
+            unmarked.contains_key(&id) && !log.has_core_at(position) && !log.cuts().is_of_editions(position.stream)
+        };
         let mut positions: Vec<_> = log.repeats().filter(is_other).collect();
         // First positions are slow to find. With enough shelters, every position of a write gets its three holders in the end.
         if membership.has_few_shelters() {

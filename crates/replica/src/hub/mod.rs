@@ -369,8 +369,9 @@ impl Replica {
 
     pub(crate) fn release_held_back(&mut self) {
         let is_pledged_elsewhere = |position: Position| {
-            // A shelter has published an edition, and no receipt speaks of it.
-            self.log.cuts().is_of_editions(position.stream)
+            // Two other devices have vouched for a core, and no receipt speaks of it.
+            (self.membership.is_divided() && !self.log.retains(position.into()))
+                || self.log.cuts().is_of_editions(position.stream)
                 || BodyRange::both(position).iter().any(|&it| self.gossip.holders_of(&self.membership, it).has_firm())
         };
         for (id, message) in self.hub.take_releasable(self.me.role, &self.log, &self.exchanges, is_pledged_elsewhere) {

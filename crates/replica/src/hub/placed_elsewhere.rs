@@ -1,6 +1,6 @@
 //! A carried write that another holder has placed first.
 //!
-//! Several devices hold a waiting write, and each further position that it gets is published to the whole province. When a
+//! Several devices hold a waiting write, and each further position that it gets is sent to the whole province. When a
 //! segment brings the write, its carrier therefore keeps the body as a bundle of that segment, and does not place it again.
 //! The carrier still holds the write whole, and gives a receipt for it like any other holder.
 
@@ -15,7 +15,7 @@ use crate::storage::budget::{Budget, Use};
 use crate::storage::rows::encode;
 use crate::version::Span;
 
-/// Time for an edition to reach the camp that a write was carried from, and for that camp's segment to come back.
+/// Time for a core to reach the camp that a write was carried from, and for that camp's segment to come back.
 const SEGMENT_COMES_WITHIN: Millis = Millis::hours(48);
 
 impl Waiting {
@@ -31,7 +31,7 @@ impl Waiting {
         if !membership.is_divided() {
             return;
         }
-        // An edition's positions earn no receipts, so the write still needs one in this district. But one is enough, and it is
+        // A core earns no receipts, so the write still needs one in this district. But one is enough, and it is
         // already shown meanwhile.
         if !segment.cut.is_empty() {
             return self.defer_shown(log, cx.now + SEGMENT_COMES_WITHIN);
@@ -83,7 +83,7 @@ mod tests {
     const OTHER_TRUCK: usize = 3;
 
     #[test]
-    fn a_carried_write_that_an_edition_shows_is_placed_again_only_if_its_camp_stays_silent() {
+    fn a_carried_write_that_a_core_shows_is_placed_again_only_if_its_camp_stays_silent() {
         const OLD_HUB: usize = 3;
         const TRUNK: usize = 4;
         for is_camp_heard in [true, false] {

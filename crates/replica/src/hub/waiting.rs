@@ -76,7 +76,7 @@ pub(super) struct Wait {
     deliveries: Option<usize>,
     /// How many carriers it has been sent to in this run.
     carriers: usize,
-    /// An edition has shown it, so until then it is left for the camp that it came from to place.
+    /// A core has shown it, so until then it is left for the camp that it came from to place.
     deferred_until: Option<Millis>,
 }
 

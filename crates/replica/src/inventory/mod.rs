@@ -10,7 +10,7 @@ mod shared_key;
 #[cfg(test)]
 mod tests;
 
-use floodline_disk::Disk;
+use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::UpdateId;
 use serde::{Deserialize, Serialize};
@@ -128,12 +128,16 @@ impl<'a> Inventory<'a> {
     /// Every copy. The log comes first and in its own order. It and the hold are listed without being read.
     pub fn list(self) -> Vec<Listed> {
         let logged = self.log.items_from(0).map(|(offset, item)| {
-            (if item.sealed { CopyKind::Segment } else { CopyKind::LooseEntry }, offset, item.span, &item.needs)
+            let label = if item.is_core() { Label::Core(item.span) } else { Label::Summaries(item.span) };
+            (if item.sealed { CopyKind::Segment } else { CopyKind::LooseEntry }, offset, label, &item.needs)
         });
-        let orphans = self.orphans.with_needs().map(|(offset, span, needs)| (CopyKind::Segment, offset, span, needs));
-        let summaries = logged.chain(orphans).map(|(kind, offset, span, needs)| Listed {
+        let orphans = self.orphans.with_needs().map(|(offset, span, needs)| {
+            let row = self.disk.get(Table::Segments, &offset.to_be_bytes()).unwrap_or_default();
+            (CopyKind::Segment, offset, Label::of_segment(span, &row), needs)
+        });
+        let summaries = logged.chain(orphans).map(|(kind, offset, label, needs)| Listed {
             location: Location { kind, key: offset.to_be_bytes().into() },
-            label: Label::Summaries(span),
+            label,
             needs: needs.clone(),
         });
         let bundles = self.body_store.bundles.keys().chain(self.orphans.bundles()).map(|&body_range| Listed {

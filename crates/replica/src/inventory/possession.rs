@@ -1,7 +1,7 @@
 //! Whether a device holds a copy that it is offered.
 //!
 //! A version vector answers another question: whether the log has *had* some updates. It also counts segments that have
-//! been let go, and segments that never came, because an edition stood for them. So it cannot say that a copy is not needed.
+//! been let go, and segments that never came, because a core stood for them. So it cannot say that a copy is not needed.
 
 use floodline_fleet::Role;
 use floodline_record::UpdateId;
@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Content, Inventory};
 use crate::custody::holdings::BodyRange;
-use crate::log::Handed;
+use crate::log::{Form, Handed, Sealed};
+use crate::storage::rows::decode;
 use crate::version::Span;
 
 /// What a copy is of, whichever way it is held.
@@ -17,8 +18,20 @@ use crate::version::Span;
 pub(crate) enum Label {
     Summaries(Span),
     Bundle(BodyRange),
-    Write { id: UpdateId, has_body: bool },
+    Write {
+        id: UpdateId,
+        has_body: bool,
+    },
     Text(UpdateId),
+    /// Summaries without their writers' signatures.
+    Core(Span),
+}
+
+impl Label {
+    pub fn of_segment(span: Span, bytes: &[u8]) -> Self {
+        let is_core = decode(bytes).is_some_and(|Sealed { form, .. }| matches!(form, Form::Core(_)));
+        if is_core { Self::Core(span) } else { Self::Summaries(span) }
+    }
 }
 
 impl From<&Handed> for Label {
@@ -32,7 +45,7 @@ impl From<&Content> for Label {
         match content {
             Content::Write(handed) => handed.as_ref().into(),
             Content::Entry(entry) => Self::Summaries(entry.position.into()),
-            &Content::Segment(span, _) => Self::Summaries(span),
+            Content::Segment(span, bytes) => Self::of_segment(*span, bytes),
             &Content::Bundle(body_range, _) => Self::Bundle(body_range),
             &Content::Text(id, _) => Self::Text(id),
         }
@@ -52,6 +65,11 @@ impl Inventory<'_> {
         let has_body = |id| self.body_store.has_body(self.disk, id);
         match label {
             Label::Summaries(span) if self.log.retains(span) => Possession::Held,
+            Label::Core(span) if self.log.has_summaries(span) => Possession::Held,
+            // No custody rests on a core, so a hole is the only reason to take one again.
+            Label::Core(span) if self.log.vector().has(span) && !self.holes.spans().any(|it| it.overlaps(span)) => {
+                Possession::LeftToOthers
+            }
             Label::Bundle(body_range) if self.body_store.held().covers(body_range) => Possession::Held,
             Label::Summaries(span) | Label::Bundle(BodyRange { span, .. }) if self.is_left_to_others(span) => {
                 Possession::LeftToOthers
@@ -74,10 +92,9 @@ impl Inventory<'_> {
         !spans.is_empty() && spans.iter().all(|&span| self.gossip.is_safe_elsewhere(self.membership, span, self.role))
     }
 
-    /// The floor also rises over holes, and over segments for which an edition stood. Those may be safe nowhere.
+    /// The floor also rises over holes, and over segments for which a core stood. Those may be safe nowhere.
     fn is_left_to_others(self, span: Span) -> bool {
-        let was_unproven =
-            || self.log.cuts().covered(span.stream) >= span.first || self.holes.spans().any(|hole| hole.overlaps(span));
+        let was_unproven = || self.membership.is_divided() || self.holes.spans().any(|hole| hole.overlaps(span));
         self.role != Role::Shelter
             && self.log.floor().has(span)
             && !self.log.retains(span)

@@ -1,4 +1,4 @@
-//! Every kind of copy gets out by drive, by handover and through a repair, and an edition hides none from its taker.
+//! Every kind of copy gets out by drive, by handover and through a repair, and a core hides none from its taker.
 
 use std::sync::Arc;
 
@@ -137,8 +137,8 @@ fn publish(bed: &mut Testbed) {
     [(WITNESS, HOME), (TRUNK, HOME), (TRUNK, ABROAD)].into_iter().for_each(|(truck, town)| bed.meet(truck, town));
 }
 
-/// The shelter abroad has an edition of two segments, and the second of them. Its vector so counts the first too.
-fn behind_an_edition() -> (Testbed, [RecordId; 2]) {
+/// The shelter abroad has the cores of two segments, and the second of them whole.
+fn behind_a_core() -> (Testbed, [RecordId; 2]) {
     let mut bed = two_districts();
     let records = [(); 2].map(|()| {
         let record = sighting(&mut bed, HOME);
@@ -160,8 +160,8 @@ fn behind_an_edition() -> (Testbed, [RecordId; 2]) {
 }
 
 #[test]
-fn a_drive_gives_the_texts_of_segments_for_which_an_edition_stood() {
-    let (mut bed, records) = behind_an_edition();
+fn a_drive_gives_the_texts_of_segments_for_which_a_core_stood() {
+    let (mut bed, records) = behind_a_core();
     carry_by_drive(&mut bed, HOME, ABROAD);
     assert!(has_text(&mut bed, ABROAD, records[0]));
 
@@ -173,8 +173,8 @@ fn a_drive_gives_the_texts_of_segments_for_which_an_edition_stood() {
 }
 
 #[test]
-fn a_handover_gives_the_segments_for_which_an_edition_stood() {
-    let (mut bed, records) = behind_an_edition();
+fn a_handover_gives_the_segments_for_which_a_core_stood() {
+    let (mut bed, records) = behind_a_core();
     let (_, first) = bed.devices[HOME].log.items_from(0).next().unwrap();
     let first = first.span;
     bed.devices.truncate(2);

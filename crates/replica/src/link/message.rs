@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use floodline_api::{EntryId, HeldBack, Links, List, Marks, Scope, Search};
 use floodline_context::time::ClockReading;
-use floodline_fleet::{Certificate, Signature};
+use floodline_fleet::Certificate;
 use floodline_record::{
     Body, DeviceId, Digest, Record, RecordId, Timestamp, Update, UpdateId, deflate, deflate_quickly, inflate,
 };
@@ -25,7 +25,7 @@ use crate::districts::{Affiliation, Routes};
 use crate::encounters::Gossip;
 use crate::gossip::state::{Notice, Versions};
 use crate::index::Match;
-use crate::log::{Base, Cuts, Draft, Entry, Handed, Omitted};
+use crate::log::{Base, Cuts, Entry, Handed, Omitted};
 use crate::log::{forks, write_proofs};
 use crate::member::{Edits, Tail};
 use crate::membership::own_revocation::Proof;
@@ -239,7 +239,7 @@ pub(crate) enum SyncMessage {
     /// Indexes into the last offer, each with the bytes of it that I already have. Then those of the unhurried loads
     /// that I have whole, and need not be offered again.
     Want(Vec<(u16, Option<Prefix>)>, Vec<u16>),
-    /// I have these spans only through editions, so send their segments ahead of their bundles. A `Want` comes next.
+    /// I have these spans only as cores, so send their segments ahead of their bundles. A `Want` comes next.
     WantSegments(Vec<Span>),
     /// Offer me at most this many bytes of this end of a bundle that is too large for me. A `Want` comes next.
     WantPart(BodyRange, u32),
@@ -263,14 +263,6 @@ pub(crate) enum SyncMessage {
     /// Send me your camp's receipts for these streams, now and as they grow.
     WantReceipts(Vec<Stream>),
     Receipt(Receipt),
-    /// Build this edition from your own segments, and sign it.
-    Draft(Box<Draft>),
-    /// The answer. There is no signature if my log does not give a sound edition.
-    Countersigned(Option<Signature>),
-    /// An edition without its packed updates, since you have its segments.
-    EditionHeader(Span, #[serde(with = "serde_bytes")] Vec<u8>),
-    /// I could not rebuild that edition. A `Follow` comes next.
-    WantWhole(Span),
     /// Send me the receipts for these bundles, whichever district they are from. I have these versions of them.
     Unsettled(Vec<BodyRange>, Versions),
     /// This bundle comes next, though you have not asked for it. You have just been sent its summaries.

@@ -18,9 +18,10 @@ use crate::custody::release::Release;
 use crate::doubts::{self, Ledger};
 use crate::index::{Index, MAX_ABOUT_DEPTH};
 use crate::link::fault::Fault;
-use crate::log::{Base, Deltas, Entry, Log, Offset, Opened, Opening, Segment, needing_advice};
+use crate::log::{Base, Deltas, Entry, Form, Log, Offset, Opened, Opening, Sealed, Segment, needing_advice};
 use crate::membership::Membership;
 use crate::port::Millis;
+use crate::storage::rows::decode;
 use crate::timers::Timer;
 use crate::version::Position;
 
@@ -43,14 +44,20 @@ pub(crate) struct Growth {
     pub updates: Vec<Arc<Update>>,
     /// Some records have left the index, because it can no longer keep them exact.
     pub has_dropped_records: bool,
-    /// The district whose edition brought the updates, if an edition did.
-    pub edition_of: Option<DistrictId>,
+    /// The district that keeps the updates' bodies, if a core or an edition brought them.
+    pub from_abroad: Option<DistrictId>,
     /// Each person's record that was created, with the device that placed it. Repeats are included.
     pub persons: Vec<(RecordId, DeviceId)>,
 }
 
 fn placed_person(position: Position, update: &Update) -> Option<(RecordId, DeviceId)> {
     matches!(update.target, Target::Create { kind: Kind::Person, .. }).then_some((update.id, position.stream.0.device))
+}
+
+fn home_of(segment: &[u8], membership: &Membership) -> Option<DistrictId> {
+    let Sealed { span, form, .. } = decode(segment)?;
+    let vouched = if let Form::Core(vouchers) = form { vouchers.district() } else { None };
+    vouched.or_else(|| membership.first_district(membership.signer_of(span.stream)))
 }
 
 impl Deref for IndexedLog {
@@ -121,11 +128,13 @@ impl IndexedLog {
     ) -> Result<Growth, Fault> {
         assert!(self.log.admits(segment.span, &segment.needs), "a slice came before its dependencies");
         let new = self.log.add_segment(&mut *cx.disk, segment, bytes, Some(membership))?;
-        let edition_of =
-            membership.first_district(membership.signer_of(segment.span.stream)).filter(|_| !segment.cut.is_empty());
+        if !segment.cut.is_empty() && membership.verdicts.has_revocations() {
+            super::forks::review_soon(cx);
+        }
+        let from_abroad = (!segment.cut.is_empty()).then(|| home_of(bytes, membership)).flatten();
         let placed = segment.camp_positions().zip(&segment.updates);
         let persons = placed.filter_map(|(position, update)| placed_person(position, update)).collect();
-        Ok(Growth { edition_of, persons, ..self.merge(cx, new.into_iter().cloned().collect()) })
+        Ok(Growth { from_abroad, persons, ..self.merge(cx, new.into_iter().cloned().collect()) })
     }
 
     fn merge(&mut self, cx: &mut Context, mut updates: Vec<Arc<Update>>) -> Growth {
@@ -185,6 +194,13 @@ impl IndexedLog {
         self.relearn_deltas_soon(cx);
     }
 
+    /// A fleet's deltas change their form when it is divided.
+    pub fn follow_map(&mut self, cx: &mut Context, membership: &Membership) {
+        if membership.is_divided() && self.log.deltas.expect_cores(!self.log.vector().is_empty()) {
+            self.relearn_deltas_soon(cx);
+        }
+    }
+
     pub fn relearn_deltas_soon(&self, cx: &mut Context) {
         if self.log.deltas.is_learning() {
             cx.timers.set(Timer::RelearnDeltas, cx.now + RELEARN_EVERY);
@@ -223,7 +239,7 @@ impl IndexedLog {
         self.log.drop_segments(&mut *cx.disk, &Vec::from_iter(releases.iter().map(|&it| it.copy())));
     }
 
-    /// Keeps a segment from below the floor. It brings no new update.
+    /// Keeps a segment that brings no new update. See [`Log::put_back`].
     pub fn put_back(&mut self, disk: &mut dyn Disk, segment: &Segment, bytes: &[u8]) {
         assert!(self.log.vector().has(segment.span), "a slice that is put back is already in the vector");
         self.log.put_back(disk, segment, bytes);

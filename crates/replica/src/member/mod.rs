@@ -55,7 +55,7 @@ use crate::{LinkId, Millis, Replica};
 pub(crate) const STUCK_AFTER: Millis = Millis::hours(12);
 /// The same while the hub is full or catching up. The writes may then be on no other disk, so the next pass must take them.
 const REFUSED_STUCK_AFTER: Millis = Millis::seconds(30);
-/// The same in a divided fleet, while the hub is fit. It is then probably waiting for the editions of the district that
+/// The same in a divided fleet, while the hub is fit. It is then probably waiting for the cores of the district that
 /// this device came from, which take days, and it has the writes carried meanwhile.
 const POSTED_STUCK_AFTER: Millis = Millis::hours(5 * 24);
 /// The most writes that are named to a hub at a time, and in one message.

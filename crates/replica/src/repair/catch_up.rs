@@ -8,11 +8,12 @@
 //! A neighbour by a thin link has no receipts, and sends back the shelter's version vector instead (`thin::neighbours`).
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::{Role, edition_alias};
+use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
 use crate::camp::election;
 use crate::context::Context;
+use crate::districts::Surroundings;
 use crate::link::Links;
 use crate::link::message::Bond;
 use crate::log::indexed::IndexedLog;
@@ -67,7 +68,7 @@ pub(crate) struct CatchUp {
     camp_first_heard: Option<Millis>,
     /// What peers from outside the camp have had beyond this log, in this run. It exists, so a vehicle can bring it.
     elsewhere: VersionVector,
-    /// The shelter has found that it lost a disk, and its camp has yet to say which editions it has had.
+    /// The shelter has found that it lost a disk, and its camp has yet to say which cores it has had.
     has_lost_disk: bool,
     /// The writes that the device must have made, as its hub remembers them.
     pub heads: HighWaterMarks,
@@ -242,12 +243,16 @@ impl CatchUp {
         }
     }
 
-    /// No receipt names an edition. A camp gets its editions through its shelter, which is taken to have shown them all.
-    fn await_editions(&mut self, cx: &mut Context, log: &IndexedLog, camp: &CampLogs) {
-        let mut editions = camp.union.beyond(log.vector());
-        editions.retain(|stream, n| edition_alias(stream.0.device) == stream.0.device && n > self.pledged.get(stream));
-        if !editions.is_empty() {
-            self.note_receipt(&mut *cx.disk, &editions, log.vector(), cx.now);
+    /// No receipt names a core. A camp gets other districts' news through its shelter, which is taken to have shown it all.
+    fn await_cores(&mut self, cx: &mut Context, around: Surroundings, camp: &CampLogs) {
+        let Surroundings { log, membership, districts } = around;
+        let mut foreign = camp.union.beyond(log.vector());
+        foreign.retain(|stream, n| {
+            let home = membership.first_district(stream.0.device);
+            districts.is_divided() && (home.is_none() || home != districts.own()) && n > self.pledged.get(stream)
+        });
+        if !foreign.is_empty() {
+            self.note_receipt(&mut *cx.disk, &foreign, log.vector(), cx.now);
         }
         self.has_lost_disk = self.fetchable(camp, cx.now).is_none();
     }
@@ -262,13 +267,13 @@ impl CatchUp {
     }
 
     /// The log has grown or time has passed, and the device may have caught up.
-    pub(crate) fn review_past(&mut self, cx: &mut Context, log: &IndexedLog, links: &Links, exchanges: &Exchanges) {
+    pub(crate) fn review_past(&mut self, cx: &mut Context, around: Surroundings, links: &Links, exchanges: &Exchanges) {
         if !self.is_waiting() {
             return;
         }
-        let camp = CampLogs::of(links, exchanges);
+        let (log, camp) = (around.log, CampLogs::of(links, exchanges));
         if self.has_lost_disk {
-            self.await_editions(cx, log, &camp);
+            self.await_cores(cx, around, &camp);
         }
         // Reads need only the updates. Segments that an edition covers may never come, since they stay in their district.
         let mut had = log.had(&self.pledged);

@@ -168,7 +168,7 @@ fn a_repair_forgets_neither_a_fetch_nor_the_text_that_it_brought() {
 }
 
 #[test]
-fn a_wiped_laptop_catches_up_from_the_editions_of_what_it_had_pledged() {
+fn a_wiped_laptop_catches_up_from_the_cores_of_what_it_had_pledged() {
     let mut bed = two_districts();
     let sighting = bed.create(LAPTOP, json!({"name": "Ana Ruiz"}));
     for stop in [LAPTOP, 6, 7, 6, LAPTOP] {
@@ -182,16 +182,18 @@ fn a_wiped_laptop_catches_up_from_the_editions_of_what_it_had_pledged() {
     bed.devices[LAPTOP].take_notice(LOCAL, receipt).unwrap();
     assert!(status(&mut bed, LAPTOP).catching_up);
 
-    // Editions are all that its phones give it, once a map has moved their camp to another district.
-    let mut editions = bed.fill_drive(TRUNK);
-    editions.retain(|piece| segment_in(&bed.devices[TRUNK].membership, piece).is_some_and(|it| !it.cut.is_empty()));
-    bed.take_drive(LAPTOP, &editions, Source::Trusted);
-    assert!(!bed.devices[LAPTOP].log.vector().covers(&pledged));
+    // Cores are all that its phones give it, once a map has moved their camp to another district.
+    let mut cores = bed.fill_drive(TRUNK);
+    cores.retain(|piece| segment_in(&bed.devices[TRUNK].membership, piece).is_some_and(|it| !it.cut.is_empty()));
+    bed.take_drive(LAPTOP, &cores, Source::Trusted);
+    assert!(
+        pledged.iter().all(|(stream, n)| bed.devices[LAPTOP].log.has_core_at(crate::version::Position { stream, n }))
+    );
     assert!(bed.shown(LAPTOP, sighting).is_some());
 }
 
 #[test]
-fn a_restored_laptop_waits_for_the_editions_that_its_camp_has_had() {
+fn a_restored_laptop_waits_for_the_cores_that_its_camp_has_had() {
     let mut bed = two_districts();
     let rice = bed.create(ABROAD, json!({"name": "Rice", "quantity": 100}));
     bring_news(&mut bed);
@@ -200,13 +202,13 @@ fn a_restored_laptop_waits_for_the_editions_that_its_camp_has_had() {
     bring_news(&mut bed);
     let quantity = |bed: &mut Testbed| bed.shown(LAPTOP, rice).and_then(|view| view.value("quantity").cloned());
     assert_eq!(quantity(&mut bed), Some(json!(70)));
-    let editions = bed.devices[LAPTOP].log.vector().clone();
+    let cores = bed.devices[LAPTOP].log.vector().clone();
     bed.wipe(LAPTOP);
     gather_camp(&mut bed, |bed| {
-        // So says a small phone, which has had the editions and let them go.
+        // So says a small phone, which has had the cores and let them go.
         let hub = bed.devices[PHONE].links.upstream.unwrap();
         assert_eq!(bed.devices[PHONE].links.peer(hub).unwrap().bond, Bond::Camp);
-        bed.devices[PHONE].send(hub, SyncMessage::Have(editions));
+        bed.devices[PHONE].send(hub, SyncMessage::Have(cores));
         bed.wait(Millis::seconds(1));
         bed.take_drive(LAPTOP, &backup, Source::Own);
     });

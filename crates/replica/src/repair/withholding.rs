@@ -9,6 +9,7 @@ use super::catch_up::CampLogs;
 use super::remembered::Others;
 use super::wait::{View, awaits_lost_positions};
 use crate::client::{Loss, NO_REQUEST, Seen, StrandedWrites};
+use crate::districts::Surroundings;
 use crate::gossip::state::GossipState;
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::LOCAL;
@@ -214,7 +215,8 @@ impl Replica {
             inherited.retain(|writer, _| writer != self.writer);
             self.repair_wait.await_remembered(&mut *self.cx.disk, &lacked, peers_logs, inherited, others);
         }
-        self.past.review_past(&mut self.cx, &self.log, &self.links, &self.exchanges);
+        let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
+        self.past.review_past(&mut self.cx, around, &self.links, &self.exchanges);
         if self.has_cache() || self.repair_wait.past().is_none() {
             return;
         }

@@ -89,7 +89,7 @@ impl Holes {
     pub(crate) fn close(&mut self, disk: &mut dyn Disk, log: &Log, may_forget: impl Fn(Span) -> bool) -> bool {
         let Some(mut log_holes) = self.0.take() else { return false };
         let (holes, sound) = (log_holes.holes.len(), log_holes.sound.total());
-        log_holes.holes.retain(|&span| !log.retains(span) && !may_forget(span));
+        log_holes.holes.retain(|&span| !log.has_summaries(span) && !may_forget(span));
         let now_sound = log.without(log_holes.holes.iter().copied());
         if log_holes.holes.is_empty() {
             disk.delete(Table::State, KEY);
@@ -218,5 +218,5 @@ pub(crate) fn wants_again(
 ) -> bool {
     let is_short =
         || room == Room::Ample && membership.has_few_shelters() && !gossip.is_safe_elsewhere(membership, span, role);
-    log.vector().has(span) && !log.retains(span) && is_short()
+    log.vector().has(span) && !log.has_summaries(span) && is_short()
 }

@@ -123,7 +123,7 @@ impl LogReset {
 fn out_of_reach(log: &IndexedLog, positions: &VersionVector, theirs: &VersionVector) -> VersionVector {
     let mut lacked = positions.beyond(theirs);
     lacked.retain(|stream, n| !log.cuts().is_within(theirs, Position { stream, n }));
-    lacked.retain(|stream, n| !log.retains(Span { stream, first: theirs.get(stream) + 1, last: n }));
+    lacked.retain(|stream, n| !log.has_summaries(Span { stream, first: theirs.get(stream) + 1, last: n }));
     lacked
 }
 

@@ -115,7 +115,7 @@ pub(super) fn answer_blocked(
 impl SealedWrites<'_> {
     /// The writes beyond `sent` that may exist nowhere else, each with its segment.
     pub(super) fn blocked(&self, sent: &VersionVector) -> BTreeMap<UpdateId, Offset> {
-        let segments = self.orphans.segments().chain(self.log.items_from(0).map(|(offset, item)| (offset, item.span)));
+        let segments = self.orphans.segments().chain(self.log.signed_items().map(|(offset, item)| (offset, item.span)));
         let blocked = segments.filter(|&(_, span)| !sent.has(span) && self.should_hand_over(span));
         let writes = blocked.flat_map(|(offset, _)| {
             write_proofs::segment_at(self.disk, offset)

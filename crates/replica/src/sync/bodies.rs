@@ -23,7 +23,7 @@ use crate::bodies::{BodyStore, Bundle, OfferQueue, Provenance, is_surplus, remai
 use crate::context::Context;
 use crate::custody::COPIES;
 use crate::custody::holdings::{BodyRange, Lane};
-use crate::editions::Surroundings;
+use crate::districts::Surroundings;
 use crate::link::Links;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, Offer, Prefix, SyncMessage, Urgency};
@@ -188,6 +188,10 @@ impl Loading {
             self.more = true;
         }
         (self.stale, self.queue) = (true, OfferQueue::default());
+    }
+
+    pub fn weigh_again(&mut self) {
+        self.queue = OfferQueue::default();
     }
 
     pub fn look_again(&mut self) {
@@ -524,7 +528,7 @@ impl Replica {
             {
                 continue;
             }
-            // A bundle is checked against its segment, and pledged with it. An edition will not do for either.
+            // A bundle is checked against its segment, and pledged with it. A core will not do for either.
             let segment = match offer.load {
                 Load::Bundle(BodyRange { span, .. }) if in_memory => (!self.log.retains(span)).then_some(span),
                 Load::Bundle(body_range) if takes_segments && self.log.lacks_segments_of(body_range.span) => {
@@ -535,7 +539,7 @@ impl Replica {
                     let has_a_use = !self.body_store.held().covers(body_range) || !holders.is_spread();
                     // In one district, vehicles carry such a bundle in transit. A phone cannot, and may be its only way out.
                     let is_due =
-                        !self.log.cuts().is_empty() || (self.me.role == Role::Handheld && !holders.is_spread());
+                        self.membership.is_divided() || (self.me.role == Role::Handheld && !holders.is_spread());
                     (is_due && !has_let_go && !self.is_full() && has_a_use).then_some(body_range.span)
                 }
                 _ => None,
@@ -756,7 +760,8 @@ impl Replica {
         } else if let load @ Load::Pushed(batch) = loading.next_wanted()?.load {
             loading.pushing.note_sent(batch);
             let (parts, exchange) = (parts!(self), &self.exchanges[&id]);
-            let bytes = self.pushes.pack(parts, &exchange.loading.pushing, batch, |at| exchange.peer_has_segment(at));
+            let peer_has = |position| exchange.peer_has_segment(parts.log, position);
+            let bytes = self.pushes.pack(parts, &exchange.loading.pushing, batch, peer_has);
             return self.exchanges.start_load(id, load, bytes, 0);
         }
         if let Some((span, offset)) = loading.take_enclosure()

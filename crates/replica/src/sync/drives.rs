@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::custody::holdings::{BodyRange, Lane};
-use crate::editions::Surroundings;
+use crate::districts::Surroundings;
 use crate::gossip::state::{self, GossipState, Notice, Topic};
 use crate::inventory::{Content, CopyKind, Label, Location, Possession};
 use crate::link::LOCAL;
@@ -444,7 +444,7 @@ impl Replica {
             {
                 return false;
             }
-            &Piece::Segment(span, _) => Label::Summaries(span),
+            Piece::Segment(span, bytes) => Label::of_segment(*span, bytes),
             &Piece::Bundle(body_range, _) | &Piece::OrphanBundle(body_range, _) => Label::Bundle(body_range),
             Piece::Write(handed) => handed.as_ref().into(),
             &Piece::Body(id, _) => Label::Text(id),
@@ -514,7 +514,7 @@ impl Replica {
         forks::check_continuity(&mut self.cx, &self.log, &self.membership, bytes);
         let growth = self.log.add_segment(&mut self.cx, &segment, bytes, &self.membership)?;
         let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
-        self.editions.note_unloaded(&mut *self.cx.disk, around);
+        self.stays.note_unloaded(&mut *self.cx.disk, around);
         self.last_segment.restart(&mut self.cx);
         self.backlog.note_room(&mut self.cx, self.room);
         self.log_grew(growth);

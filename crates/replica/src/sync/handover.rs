@@ -200,7 +200,7 @@ impl Replica {
 
     fn lacks_item(&self, label: Label) -> bool {
         let can_use = match label {
-            Label::Summaries(_) | Label::Text(_) => !self.is_full(),
+            Label::Summaries(_) | Label::Core(_) | Label::Text(_) => !self.is_full(),
             Label::Bundle(body_range) => {
                 !self.is_full()
                     && self.log.retains(body_range.span)

@@ -49,7 +49,7 @@ pub(super) fn take_news(inventory: Inventory, listed: &mut Vec<Listed>, theirs: 
     loop {
         let before = news.len();
         news.extend(listed.extract_if(.., |it| {
-            let Label::Summaries(span) = it.label else { return false };
+            let (Label::Summaries(span) | Label::Core(span)) = it.label else { return false };
             let is_next = !theirs.has(span) && inventory.log.peer_admits(theirs, span, &it.needs);
             if is_next {
                 theirs.raise(span.stream, span.last);
@@ -86,7 +86,7 @@ pub(super) fn queue_for(
     let mut listed = inventory.list();
     listed.retain(|it| match it.label {
         // A handheld has no room for the valley's history.
-        Label::Summaries(span) => {
+        Label::Summaries(span) | Label::Core(span) => {
             receiver > Role::Handheld || !gossip.is_safe_elsewhere(membership, span, Role::Handheld)
         }
         Label::Bundle(body_range) => gossip.holders_of(membership, body_range).standing() < Standing::Lasting,
@@ -107,6 +107,7 @@ pub(super) fn queue_for(
     for it in listed {
         let (kind, number) = (it.location.kind, number_in(&it.location.key));
         let turn = match it.label {
+            Label::Core(_) => None,
             Label::Summaries(span) if theirs.has(span) => {
                 let has_bundle = BodyRange::both(span).into_iter().any(|range| bundles.touches(range));
                 has_bundle.then_some(Turn::SegmentOfABundle)

@@ -24,6 +24,7 @@ mod table;
 pub(crate) mod transit;
 mod turns;
 mod unasked;
+mod vouching;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -41,20 +42,20 @@ pub(crate) use self::sealed_writes::SealedWrites;
 use self::stale_offers::OwedReceipts;
 use self::summaries::{Feeding, Following};
 pub(crate) use self::table::Exchanges;
+use self::vouching::{Voucher, voucher};
 use crate::bodies::{BodyStore, is_due_somewhere};
 use crate::camp::election;
 use crate::custody::copies::Copying;
-use crate::editions::{self, Scope, Surroundings};
+use crate::districts::Scope;
 use crate::gossip::state::{NoticeKey, Topic, Versions};
 use crate::hub::{Waiting, signer};
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, SyncMessage, Urgency};
 use crate::link::{Links, Shared};
 use crate::log::write_proofs::{Need, Pasts};
-use crate::log::{Base, Handed, Log, Opening, Segment};
+use crate::log::{Base, Handed, Log, Opening};
 use crate::member::{Outbox, STUCK_AFTER};
-use crate::storage::eviction::Use;
-use crate::sync::transit::{Elsewhere, Relaying, Standing, Transit};
+use crate::sync::transit::{Elsewhere, Relaying, Transit};
 use crate::thin::neighbours;
 use crate::timers::Timer;
 use crate::version::{Position, Span, Stream, VersionVector};
@@ -114,10 +115,8 @@ pub(crate) struct Exchange {
     /// The peer is a shelter that has asked for every bundle.
     pub wants_everything: bool,
     shared: Shared,
-    /// The items of the log that go to this peer.
+    /// The segments of the log that go to this peer whole.
     pub scope: Scope,
-    /// An edition that the peer could not rebuild from its header.
-    wanted_whole: Option<Span>,
     /// This device has opened its side. Until then the peer sends no bulk.
     joined: bool,
     /// What the peer has on its disk, as far as it has said.
@@ -209,25 +208,20 @@ impl Exchange {
         self.paused.is_some()
     }
 
-    /// How far the peer has got. It has no need of the positions that are another district's.
-    fn standing(&self, log: &Log) -> Standing {
-        let (mut positions, cuts) = (self.confirmed.clone(), log.cuts());
+    /// The positions that the peer has, in any form.
+    fn needless(&self, log: &Log) -> VersionVector {
+        let mut positions = self.confirmed.clone();
         for (stream, n) in log.vector().beyond(&self.confirmed).iter() {
-            let stays_home = !cuts.is_of_editions(stream) && self.confirmed.get(stream) >= cuts.common().get(stream);
-            if (stays_home && self.scope.is_foreign()) || cuts.is_within(&self.confirmed, Position { stream, n }) {
+            if log.cuts().is_within(&self.confirmed, Position { stream, n }) {
                 positions.raise(stream, n);
             }
         }
-        Standing { needless: positions, abroad: self.scope.keeps_news_home().then(|| self.confirmed.clone()) }
+        positions
     }
 
-    /// The positions for which a peer of this role counts as a holder. In a divided fleet, a small device's vector also has
-    /// segments that it skipped or had only in editions.
-    fn logged_by(&self, role: Role, membership: &crate::membership::Membership) -> VersionVector {
-        let mut logged = self.confirmed.clone();
-        let is_exact = role == Role::Shelter || !membership.is_divided();
-        logged.retain(|stream, _| !self.has_holes && (is_exact || membership.signer_of(stream) != stream.0.device));
-        logged
+    /// The positions whose summaries the peer holds, or has let go of because they were safe.
+    fn logged(&self) -> VersionVector {
+        if self.has_holes { VersionVector::default() } else { self.confirmed.clone() }
     }
 
     /// The size of a message that has just been chosen, with the rest of the load that it begins.
@@ -249,16 +243,16 @@ impl Exchange {
         vectors.any(|theirs| theirs.has(span) || (log.cuts().is_within(theirs, span.end()) && log.retains(span)))
     }
 
-    /// Whether the peer has the segment with these summaries, or would be sent it unasked.
+    /// Whether the peer would be sent these summaries whole, or the log no longer has them to send.
     pub fn shares_segment(&self, log: &Log, span: Span) -> bool {
-        self.confirmed.has(span)
-            || log.cuts().covered(span.stream) < span.first
-            || log.segments_in(span).any(|(offset, segment)| self.scope.includes(log.cuts(), offset, segment))
+        let mut segments = log.segments_in(span).peekable();
+        segments.peek().is_none() || segments.any(|(offset, segment)| self.scope.sends_whole(offset, segment))
     }
 
-    /// Whether the peer has, or has been sent, the camp's own segment with that position. An edition does not count.
-    fn peer_has_segment(&self, position: Position) -> bool {
+    /// Whether the peer can be expected to have the whole segment with that position.
+    fn peer_has_segment(&self, log: &Log, position: Position) -> bool {
         self.feeding.as_ref().map_or(&self.confirmed, Feeding::sent).has(position.into())
+            && log.segments_in(position.into()).any(|(offset, segment)| self.scope.sends_whole(offset, segment))
     }
 
     pub fn is_drained(&self) -> bool {
@@ -316,8 +310,15 @@ impl Exchanges {
             .map(|it| Message::from(it).packed())
     }
 
-    fn next_relayed(&mut self, disk: &dyn Disk, log: &Log, transit: &Transit, id: LinkId) -> Option<Message> {
+    fn next_relayed(
+        &mut self,
+        disk: &dyn Disk,
+        (log, transit): (&Log, &Transit),
+        voucher: Voucher,
+        (id, peer): (LinkId, &crate::link::Peer),
+    ) -> Option<Message> {
         let (span, bytes, offset) = self.get_mut(&id)?.relaying.as_mut()?.next(disk, log, transit)?;
+        let bytes = self[&id].for_peer(voucher, peer, None, bytes);
         self.start_load(id, Load::Relayed(span), bytes, offset)
     }
 
@@ -361,7 +362,7 @@ impl Replica {
             return;
         };
         let is_stop = self.me.role.is_vehicle() && self.links.peer(id).is_some_and(|peer| peer.role == Role::Shelter);
-        // A phone drops editions without knowing who has them, so one that links two districts must fetch them again.
+        // A phone drops cores without knowing who has them, so one that links two districts must fetch them again.
         let walks = || self.links.upstream == Some(id) && self.scores.reach(self.cx.now).iter().nth(1).is_some();
         // Among few shelters, one that has filled up never gets its room back.
         let is_walk =
@@ -375,7 +376,6 @@ impl Replica {
         }
         let is_on_route = is_stop || is_walk || (bond == Bond::Far && !self.links.is_on_foot(self.me.role, id));
         let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
-        let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
         let overdue = bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS;
         let is_rationed = bond == Bond::Far && self.districts.is_divided() && self.links[&id].affiliation.is_some();
         let exchange = Exchange {
@@ -384,8 +384,7 @@ impl Replica {
             has_new_asks: false,
             wants_everything: false,
             shared,
-            scope: self.editions.scope(self.cx.now, around, &self.links, id),
-            wanted_whole: None,
+            scope: self.stays.scope(self.me.device, self.links.peer(id)),
             joined: false,
             confirmed: VersionVector::default(),
             has_holes: false,
@@ -499,8 +498,8 @@ impl Replica {
             // A contact that ended early may not have shown what the peer has, or what it wants for others.
             if exchange.feeding.is_some() || !exchange.confirmed.is_empty() {
                 let others = exchange.relaying.take().into_iter().flat_map(Relaying::into_needs).collect();
-                self.transit.needs.note_contact(peer, exchange.standing(&self.log), others, &self.log, self.cx.now);
-                self.transit.note_log(&mut *self.cx.disk, peer.0, &exchange.logged_by(peer.1, &self.membership));
+                self.transit.needs.note_contact(peer, exchange.needless(&self.log), others, &self.log, self.cx.now);
+                self.transit.note_log(&mut *self.cx.disk, peer.0, &exchange.logged());
             }
             let elsewhere =
                 Elsewhere::new(self.me.device, &self.membership, &self.gossip, self.log_holes.sound_vector(&self.log));
@@ -545,10 +544,6 @@ impl Replica {
     pub(crate) fn trade(&mut self, id: LinkId, message: SyncMessage) -> Result<(), Fault> {
         if matches!(message, SyncMessage::Join { .. }) && self.links.upstream == Some(id) {
             self.start_exchange(id, Shared::default());
-        }
-        if matches!(message, SyncMessage::Draft(_) | SyncMessage::EditionHeader(..)) && self.exchanges.is_thin(id) {
-            // They speak of segments that may still be in the batch.
-            self.seal_all();
         }
         let shows_progress = matches!(message, SyncMessage::Have(_) | SyncMessage::Drained);
         // This device's own news comes before what it fetches for others.
@@ -632,44 +627,6 @@ impl Replica {
                 election::reconsider(&mut self.cx);
             }
             SyncMessage::Base(base, holes, cuts) => self.take_base(id, Base::with_cuts((*base, cuts)), &holes)?,
-            SyncMessage::Draft(draft) => {
-                let publisher = self.links.peer(id).ok_or(Fault::OutOfTurn)?.device;
-                let me = (self.me.device, &self.enrolment.secret);
-                let signature =
-                    editions::countersign(&mut *self.cx.disk, &self.log, &self.membership, me, publisher, &draft);
-                self.send(id, SyncMessage::Countersigned(signature));
-            }
-            SyncMessage::Countersigned(signature) => {
-                let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
-                let (witness, secret) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, &self.enrolment.secret);
-                if let Some(bytes) =
-                    self.editions.take_countersignature(&self.cx, around, secret, (id, witness), signature)
-                {
-                    let edition = Segment::verify(&bytes, &self.membership)?;
-                    if self.make_room_for(Use::Summaries, bytes.len() as u64) {
-                        let growth = self.log.add_segment(&mut self.cx, &edition, &bytes, &self.membership)?;
-                        self.log_grew(growth);
-                    } else {
-                        self.editions.give_up_round();
-                    }
-                }
-            }
-            SyncMessage::EditionHeader(span, _) if exchange.following.is_none() || self.log.vector().has(span) => {
-                self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
-            }
-            // What was on its way when this device followed again will be sent again.
-            SyncMessage::EditionHeader(_, header) if !self.log.admits_header(&header)? => {}
-            SyncMessage::EditionHeader(span, header) => {
-                match self.log.rebuild_edition(&*self.cx.disk, &self.membership, &header) {
-                    Some(bytes) => _ = self.take_segment(id, &*Segment::verify(&bytes, &self.membership)?, &bytes)?,
-                    None => {
-                        self.send(id, SyncMessage::WantWhole(span));
-                        let follow = self.follow(id);
-                        self.send(id, SyncMessage::Follow(follow));
-                    }
-                }
-            }
-            SyncMessage::WantWhole(span) => exchange.wanted_whole = Some(span),
             SyncMessage::Entry(mut entry) => self.take_entry(id, &mut entry)?,
             SyncMessage::Sealed(through) if self.links.upstream == Some(id) => self.seal(&through),
             SyncMessage::Sealed(_) => return Err(Fault::OutOfTurn),
@@ -701,8 +658,7 @@ impl Replica {
                 exchange.waiting_due.retain(|write| !exchange.kept_by_peer.contains(write));
             }
             SyncMessage::Relay(request) => {
-                let overdue_before = self.editions.overdue_before(self.cx.now);
-                exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone(), overdue_before)?)
+                exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone())?)
             }
             SyncMessage::StopRelaying => exchange.relaying.iter_mut().for_each(Relaying::stop),
             SyncMessage::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
@@ -843,8 +799,8 @@ impl Replica {
             && self.me.role != Role::Shelter
             && exchange.feeding.is_some()
         {
-            self.transit.save_need(&mut self.cx, peer, exchange.standing(&self.log), &self.log);
-            self.transit.note_log(&mut *self.cx.disk, peer.0, &exchange.logged_by(peer.1, &self.membership));
+            self.transit.save_need(&mut self.cx, peer, exchange.needless(&self.log), &self.log);
+            self.transit.note_log(&mut *self.cx.disk, peer.0, &exchange.logged());
         }
         Ok(())
     }
@@ -998,7 +954,14 @@ impl Replica {
         let backlog = backlog
             .or_else(|| self.exchanges.say_drained(id))
             .or_else(|| self.exchanges.next_pasts(&*self.cx.disk, id));
-        let backlog = backlog.or_else(|| self.exchanges.next_relayed(&*self.cx.disk, &self.log, &self.transit, id));
+        let backlog = backlog.or_else(|| {
+            self.exchanges.next_relayed(
+                &*self.cx.disk,
+                (&self.log, &self.transit),
+                voucher!(self),
+                (id, self.links.peer(id)?),
+            )
+        });
         let wanted = backlog.or_else(|| self.next_leftover(id)).or_else(|| self.next_load(id));
         wanted.or_else(|| self.exchanges.announce_unasked(id))
     }
@@ -1015,11 +978,7 @@ impl Replica {
             return;
         }
         let Some((device, role)) = self.links.peer(id).map(|peer| (peer.device, peer.role)) else { return };
-        let sent = exchange
-            .feeding
-            .as_ref()
-            .filter(|_| self.duty.is_sequencing() && !exchange.scope.withholds_own())
-            .map(Feeding::sent);
+        let sent = exchange.feeding.as_ref().filter(|_| self.duty.is_sequencing()).map(Feeding::sent);
         let unsettled = self.outbox.unsettled();
         let last_placed = unsettled.values().map_while(|&placed| placed).last();
         let is_on_another_carrier = |(position, when): (Position, Millis)| {

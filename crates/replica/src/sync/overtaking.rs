@@ -39,8 +39,8 @@ impl SealedWrites<'_> {
         exchange: &Exchange,
         theirs: &VersionVector,
     ) -> VecDeque<Handed> {
-        let is_due = |at, span| !theirs.has(span) && exchange.scope.includes(self.log.cuts(), at, span);
-        let lacked = || self.log.items_from(0).filter(|&(at, item)| item.sealed && is_due(at, item.span));
+        let is_due = |at, span| !theirs.has(span) && exchange.scope.sends_whole(at, span);
+        let lacked = || self.log.signed_items().filter(|&(at, item)| item.sealed && is_due(at, item.span));
         let can_place = peer.is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
         if !can_place || lacked().map(|(_, item)| u64::from(item.bytes)).sum::<u64>() <= FLOOD_BYTES {
             return VecDeque::new();

@@ -11,6 +11,7 @@ use crate::storage::log_holes;
 use crate::storage::rows::fingerprint;
 use crate::sync::Exchanges;
 use crate::sync::transit::Elsewhere;
+use crate::sync::vouching::voucher;
 use crate::version::Span;
 use crate::{LinkId, Replica};
 
@@ -163,7 +164,8 @@ impl Replica {
             }
             Load::Relayed(span) => {
                 let is_asked_for = self.exchanges[&id].has_asked_to_relay;
-                match Segment::verify(&incoming.bytes, &self.membership) {
+                let verified = Segment::verify(&incoming.bytes, &self.membership);
+                match verified.and_then(|segment| voucher!(self).take(segment, &mut incoming.bytes)) {
                     Ok(segment) if segment.span != span || !is_asked_for => return Err(Fault::OutOfTurn),
                     Ok(_) => {}
                     Err(fault) => return self.ask_again_if_blameless(id, &incoming, fault),
@@ -200,7 +202,16 @@ impl Replica {
         self.take_if_verified(id, incoming, opened)
     }
 
-    fn take_if_verified(&mut self, id: LinkId, incoming: Incoming, opened: Result<Opened, Fault>) -> Result<(), Fault> {
+    fn take_if_verified(
+        &mut self,
+        id: LinkId,
+        mut incoming: Incoming,
+        opened: Result<Opened, Fault>,
+    ) -> Result<(), Fault> {
+        let opened = opened.and_then(|opened| match opened {
+            Opened::Segment(segment) => voucher!(self).take(segment, &mut incoming.bytes).map(Opened::Segment),
+            unfinished => Ok(unfinished),
+        });
         match opened {
             Err(fault) => self.ask_again_if_blameless(id, &incoming, fault)?,
             Ok(Opened::Unrestorable) => {
@@ -211,7 +222,8 @@ impl Replica {
                 self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?.verifying = Some((incoming, opening));
             }
             Ok(Opened::Segment(segment)) => {
-                let is_relayed = !self.log.retains(segment.span)
+                let is_relayed = !segment.is_core()
+                    && !self.log.retains(segment.span)
                     && self.exchanges.expects_bundle_in(segment.span)
                     && self.memory_relay.put_segment(&*self.cx.disk, &self.membership, segment.span, &incoming.bytes);
                 let useful = (is_relayed && self.is_full()) || self.take_segment(id, &segment, &incoming.bytes)?;

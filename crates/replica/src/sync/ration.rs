@@ -91,14 +91,14 @@ mod tests {
     }
 
     #[test]
-    fn another_districts_edition_goes_ahead_of_older_segments() {
+    fn another_districts_core_goes_ahead_of_older_segments() {
         let cast = [(Shelter, Some(0)), (Truck, Some(0)), (Shelter, Some(1)), (Truck, Some(1)), (Truck, None)];
         let mut bed = Testbed::divided(&[&cast[..], &[0, 0, 1, 1].map(|district| (Shelter, Some(district)))].concat());
         let (town, witness, trunk) = (2, 3, 4);
         let local = (0..600).map(|n| bed.create(CAMP, json!({"place": noise(n, 40)}))).max().unwrap();
         let foreign = bed.create(town, json!({"name": "Grace Achebe"}));
         [(witness, town), (trunk, town)].into_iter().for_each(|(truck, stop)| bed.meet(truck, stop));
-        bed.meet_until(trunk, CAMP, |devices| !devices[CAMP].log.cuts().is_empty());
+        bed.meet_until(trunk, CAMP, |devices| devices[CAMP].log.heads().has(foreign));
         bed.meet_until(TRUCK, CAMP, |devices| devices[TRUCK].log.heads().has(foreign));
         assert_eq!([foreign, local].map(|it| bed.devices[TRUCK].log.heads().has(it)), [true, false]);
     }

@@ -3,22 +3,24 @@
 //! The log goes in the sender's order, so wherever the link is cut, the receiver has everything that
 //! its entries depend on.
 
-use floodline_disk::{Disk, Table};
+use floodline_disk::Table;
 use floodline_fleet::Role;
 
 use crate::camp::sealing::LEAN_SEAL;
 use crate::custody::COPIES;
-use crate::editions::Scope;
+use crate::districts::Scope;
 use crate::hub::Hub;
+use crate::link::Peer;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, DeltaTerms, Follow, Load, Message, SyncMessage};
 use crate::log::indexed::IndexedLog;
 use crate::log::write_proofs::Need;
-use crate::log::{Base, Deltas, Entry, Offset, Segment, forks, header_for, write_proofs};
+use crate::log::{Base, Entry, Offset, Segment, forks, write_proofs};
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
 use crate::storage::{log_holes, log_reset};
 use crate::sync::transit::{Elsewhere, Transit};
+use crate::sync::vouching::{Voucher, voucher};
 use crate::sync::{Exchange, Exchanges};
 use crate::thin::{Batch, neighbours};
 use crate::timers::Timer;
@@ -37,7 +39,7 @@ const NEWS_FIRST_BYTES: u64 = 96 << 10;
 const MAX_FAILED_DELTAS: u8 = 3;
 /// A delta that saves fewer bytes than this is not worth the receiver's work of restoring it.
 const LEAST_SAVING: usize = 16;
-/// An edition goes ahead of at most this many items, so that a stream of editions cannot shut out a district's own news.
+/// A core goes ahead of at most this many items, so that a stream of cores cannot shut out a district's own news.
 const OVERTAKEN_ITEMS: usize = 128;
 
 pub(super) struct Feeding {
@@ -68,20 +70,26 @@ impl Feeding {
         self.idle_at == Some(log_version)
     }
 
+    /// Whether the peer should be sent the item at that offset. Abroad, an edition that covers it will do.
+    fn lacks(&self, log: &IndexedLog, scope: &Scope, offset: Offset, span: Span) -> bool {
+        !self.sent.has(span) && (!log.cuts().is_within(&self.sent, span.end()) || scope.sends_whole(offset, span))
+    }
+
     /// How much of a segment the peer has from an earlier contact.
     fn offset(&self, span: Span) -> u32 {
         offset_in(&self.partial, span)
     }
 
     /// The form in which a segment of the log is sent, its bytes in that form, and how many of them the peer has.
-    fn cheapest_form(&self, deltas: &Deltas, span: Span, stored: Vec<u8>) -> (Load, Vec<u8>, u32) {
+    fn cheapest_form(&self, log: &IndexedLog, span: Span, stored: Vec<u8>) -> (Load, Vec<u8>, u32) {
         // A peer that wants an old segment again has taken its model past that one.
         if let Some(terms) = self.deltas.as_ref().filter(|_| self.wound_back_from.is_none())
             && !terms.except.contains(&span.stream)
             && self.offset(span) == 0
-            && let Some(delta) = deltas.get(span).filter(|delta| delta.len() + LEAST_SAVING <= stored.len())
+            && let Some(delta) = log.deltas.get(&log.checks, span, &stored)
+            && delta.len() + LEAST_SAVING <= stored.len()
         {
-            return (Load::Delta(span), delta.to_vec(), offset_in(&terms.partial, span));
+            return (Load::Delta(span), delta, offset_in(&terms.partial, span));
         }
         (Load::Segment(span), stored, self.offset(span))
     }
@@ -131,18 +139,35 @@ impl Exchange {
         batch.next_for(log, &feeding.sent)
     }
 
-    /// Another district's edition that should go ahead of the item at `next`. An edition has about twice as many updates
-    /// as a segment of the same size, and they have been on their way for longer.
-    fn overtaking_edition(&self, disk: &dyn Disk, log: &IndexedLog, next: Offset) -> Option<Offset> {
-        let sent = &self.feeding.as_ref().filter(|it| self.ration.is_in_force() && it.wound_back_from.is_none())?.sent;
-        let mut editions =
-            log.items_from(next).take(OVERTAKEN_ITEMS).filter(|(_, item)| log.cuts().is_of_editions(item.span.stream));
-        let found = editions.find(|&(offset, item)| {
-            !sent.has(item.span)
-                && log.peer_admits(sent, item.span, &item.needs)
-                && log.is_foreign_edition(disk, offset)
+    /// A core that should go ahead of the item at `next`. It has about twice as many updates as a whole segment of the same
+    /// size, and they have been on their way for longer.
+    fn overtaking_core(&self, log: &IndexedLog, next: Offset) -> Option<Offset> {
+        let feeding = self.feeding.as_ref().filter(|it| self.ration.is_in_force() && it.wound_back_from.is_none())?;
+        let found = log.items_from(next).take(OVERTAKEN_ITEMS).find(|&(offset, item)| {
+            item.is_core()
+                && feeding.lacks(log, &self.scope, offset, item.span)
+                && log.peer_admits(&feeding.sent, item.span, &item.needs)
         });
         found.map(|(offset, _)| offset)
+    }
+
+    /// Whether the segment at that offset of the log goes whole. Without an offset, it is one that is only being relayed.
+    fn sends_whole(&self, logged: Option<(Offset, Span)>) -> bool {
+        // A peer that wants a segment again may have only its core.
+        let is_wanted_again = self.feeding.as_ref().is_some_and(|feeding| feeding.wound_back_from.is_some());
+        logged.map_or(!self.scope.is_foreign(), |(at, span)| is_wanted_again || self.scope.sends_whole(at, span))
+    }
+
+    /// The bytes to send for a stored segment.
+    pub(super) fn for_peer(
+        &self,
+        voucher: Voucher,
+        peer: &Peer,
+        logged: Option<(Offset, Span)>,
+        stored: Vec<u8>,
+    ) -> Vec<u8> {
+        let home = self.scope.home_of(logged.map(|(offset, _)| offset));
+        if self.sends_whole(logged) { stored } else { voucher.send(peer.device, home, stored) }
     }
 
     /// Whether one end is a phone that walks between camps and may have to carry in transit, and the other is its hub.
@@ -209,7 +234,7 @@ impl Exchanges {
                 // Stay on a loose entry's offset, which a longer segment may take.
                 feeding.from = offset;
             }
-            if !feeding.sent.has(item.span) && exchange.scope.includes(log.cuts(), offset, item.span) {
+            if feeding.lacks(log, &exchange.scope, offset, item.span) {
                 if (item.sealed || (exchange.bond == Bond::Camp && !feeding.lean))
                     && log.peer_admits(&feeding.sent, item.span, &item.needs)
                 {
@@ -235,20 +260,16 @@ impl Exchanges {
         let Some(next) = self.next_item(log, id) else {
             return self[&id].next_in_transit(transit).is_some();
         };
-        let sent = self[&id].feeding.as_ref().map(Feeding::sent);
-        let mut in_scope =
-            log.items_from(next).filter(|&(at, item)| self[&id].scope.includes(log.cuts(), at, item.span));
-        in_scope.any(|(_, item)| item.sealed && sent.is_some_and(|sent| !sent.has(item.span)))
+        let Exchange { feeding, scope, .. } = &self[&id];
+        log.items_from(next)
+            .any(|(at, it)| it.sealed && feeding.as_ref().is_some_and(|feed| feed.lacks(log, scope, at, it.span)))
     }
 
-    /// A feed may have passed items that a new scope includes.
     pub(crate) fn set_scope(&mut self, id: LinkId, scope: Scope) {
-        let Some(exchange) = self.get_mut(&id).filter(|exchange| exchange.scope != scope) else { return };
-        exchange.scope = scope;
-        // Bundles go abroad only after their summaries.
-        exchange.loading.start_afresh();
-        if let Some(feeding) = &mut exchange.feeding {
-            (feeding.from, feeding.idle_at) = (0, None);
+        if let Some(exchange) = self.get_mut(&id).filter(|exchange| exchange.scope != scope) {
+            exchange.scope = scope;
+            // The scope also says which bundles the peer is offered.
+            exchange.loading.start_afresh();
         }
     }
 
@@ -365,12 +386,7 @@ impl Replica {
         }
         if let Some(bytes) = follow.at_most {
             self.sheltered.find(&self.gossip, &self.membership, &self.log);
-            // A peer in another district lacks nothing but editions.
-            let (cuts, is_foreign) = (self.log.cuts(), self.exchanges[&id].scope.is_foreign());
-            let lacks = |end: Position| {
-                let goes_everywhere = cuts.is_of_editions(end.stream) || cuts.common().has(end.into());
-                !cuts.is_within(&sent, end) && (goes_everywhere || !is_foreign)
-            };
+            let lacks = |end: Position| !self.log.cuts().is_within(&sent, end);
             let end = self.log.prefix(
                 bytes,
                 |item| lacks(item.span.end()),
@@ -391,7 +407,7 @@ impl Replica {
             holes.extend(self.log_holes.spans().filter(|&hole| !sent.has(hole)));
             let is_gone = |(stream, last)| {
                 let span = Span { stream, first: sent.get(stream) + 1, last };
-                lacks(span.end()) && !self.log.retains(span)
+                lacks(span.end()) && !self.log.has_summaries(span)
             };
             let must_skip = self.log.floor().beyond(&sent).iter().any(is_gone);
             // Skipping costs the peer its index, so it is not done for nothing. Only its keepers have reason
@@ -411,7 +427,13 @@ impl Replica {
         }
         let is_first = self.exchanges[&id].feeding.is_none();
         if let Some(peer) = self.links.peer(id).filter(|_| is_first)
-            && let Some(tips) = forks::Tips::next(&self.cx, &self.me, &self.log, peer, &self.exchanges[&id].confirmed)
+            && let Some(tips) = forks::Tips::next(
+                &self.cx,
+                &self.me,
+                (&self.log, &self.membership),
+                peer,
+                &self.exchanges[&id].confirmed,
+            )
         {
             self.exchanges.entry(id).and_modify(|exchange| exchange.has_tips_left = tips.is_full());
             self.send(id, SyncMessage::Tips(tips));
@@ -461,6 +483,7 @@ impl Replica {
     }
 
     pub(super) fn next_summaries(&mut self, id: LinkId) -> Option<Message> {
+        let (peer, voucher) = (self.links.peer(id)?, voucher!(self));
         let Some(offset) = self.exchanges.next_item(&self.log, id) else {
             let exchange = self.exchanges.get_mut(&id)?;
             let batched = exchange.next_in_batch(&self.log, &self.batch);
@@ -472,9 +495,10 @@ impl Replica {
             let offset = feeding.offset(span);
             let bytes =
                 batched.map(|(_, bytes)| bytes.to_vec()).or_else(|| self.transit.segment(&*self.cx.disk, span))?;
+            let bytes = exchange.for_peer(voucher, peer, None, bytes);
             return self.exchanges.start_load(id, Load::Segment(span), bytes, offset);
         };
-        let offset = self.exchanges[&id].overtaking_edition(&*self.cx.disk, &self.log, offset).unwrap_or(offset);
+        let offset = self.exchanges[&id].overtaking_core(&self.log, offset).unwrap_or(offset);
         let (_, item) = self.log.items_from(offset).next()?;
         let (span, key) = (item.span, offset.to_be_bytes());
         let feeding = self.exchanges.get_mut(&id)?.feeding.as_mut()?;
@@ -487,10 +511,19 @@ impl Replica {
             }
             return Some(SyncMessage::Entry(entry).into());
         }
-        let rows: Vec<_> = self.pasts.within(span).filter_map(|row| Some((row, self.needs_pasts(id, row)?))).collect();
+        let is_whole = !item.is_core() && self.exchanges[&id].sends_whole(Some((offset, span)));
+        let rows = self.pasts.within(span).filter(|_| is_whole);
+        let rows: Vec<_> = rows.filter_map(|row| Some((row, self.needs_pasts(id, row)?))).collect();
         let exchange = self.exchanges.get_mut(&id)?;
-        if exchange.bond == Bond::Far && exchange.feeding.as_ref().is_some_and(|feeding| !feeding.lean) {
+        if is_whole && exchange.bond == Bond::Far && exchange.feeding.as_ref().is_some_and(|feeding| !feeding.lean) {
             exchange.loading.unasked.note_segment(span);
+        }
+        // Bundles go abroad only after their summaries, so these have been passed over, and may have no other way out.
+        let cannot_wait = !self.hub.exported.has(span)
+            || self.districts.own().is_none()
+            || self.districts.needs_neighbours(self.cx.now);
+        if !is_whole && cannot_wait && self.body_store.has_any_of(span) {
+            exchange.loading.weigh_again();
         }
         for (row, need) in rows {
             match need {
@@ -498,12 +531,8 @@ impl Replica {
                 Need::AfterBodies => exchange.pasts_spare.push_back(row),
             }
         }
-        let bytes = self.cx.disk.get(Table::Segments, &key)?;
-        let may_rebuild = self.log.cuts().is_of_editions(span.stream) && exchange.wanted_whole != Some(span);
-        if may_rebuild && let Some(header) = header_for(&bytes, exchange.feeding.as_ref()?.sent()) {
-            return Some(SyncMessage::EditionHeader(span, header).into());
-        }
-        let (load, bytes, offset) = exchange.feeding.as_ref()?.cheapest_form(&self.log.deltas, span, bytes);
+        let bytes = exchange.for_peer(voucher, peer, Some((offset, span)), self.cx.disk.get(Table::Segments, &key)?);
+        let (load, bytes, offset) = exchange.feeding.as_ref()?.cheapest_form(&self.log, span, bytes);
         self.exchanges.start_load(id, load, bytes, offset)
     }
 
@@ -553,7 +582,8 @@ impl Replica {
     /// Returns whether it brought anything.
     pub(super) fn take_segment(&mut self, id: LinkId, segment: &Segment, bytes: &[u8]) -> Result<bool, Fault> {
         if self.log.vector().has(segment.span) {
-            return Ok(!self.has_no_use_for(segment.span) && self.keep_again(segment, bytes));
+            let is_needless = segment.is_core() && self.log.has_summaries(segment.span);
+            return Ok(!is_needless && !self.has_no_use_for(segment.span) && self.keep_again(segment, bytes));
         }
         if let Some(interval) =
             self.exchanges.thin_seal_interval(&self.membership).filter(|_| self.exchanges.is_thin(id))
@@ -561,7 +591,9 @@ impl Replica {
             let Segment { span, needs, .. } = segment;
             self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
             // With no loose entry there is no segment to cut short. A full disk must refuse the segment while the peer listens.
-            let may_wait = self.log.loose_spans().next().is_some() && segment.cut.is_empty() && !self.is_full();
+            let may_wait = self.log.loose_spans().next().is_some()
+                && (segment.cut.is_empty() || segment.is_core())
+                && !self.is_full();
             // A shelter that is catching up shows nothing until the segment is in its log.
             // A mark protects its person from when it arrives, and only the index can tell whom it covers.
             if may_wait

@@ -35,9 +35,9 @@ fn workers_do_all_the_coding_of_a_large_segment_and_of_the_delta_after_it() {
     let (sender, workers) = (&bed.devices[0], Workers::new(move |work| queue.send(work).unwrap()));
     let (membership, mut receiver) = (&sender.membership, Deltas::new(Shelter, 1 << 30, false));
     for (offset, item) in sender.log.items_from(0) {
-        let (stored, delta) =
-            (sender.cx.disk.get(Table::Segments, &offset.to_be_bytes()).unwrap(), sender.log.deltas.get(item.span));
-        let (mut bytes, mut opening) = match delta.filter(|_| item.span.first > 1) {
+        let stored = sender.cx.disk.get(Table::Segments, &offset.to_be_bytes()).unwrap();
+        let delta = sender.log.deltas.get(&sender.log.checks, item.span, &stored);
+        let (mut bytes, mut opening) = match delta.as_deref().filter(|_| item.span.first > 1) {
             Some(delta) => {
                 (delta.to_vec(), Opening::of_delta(item.span, delta, &receiver, membership, &workers).unwrap())
             }
@@ -53,7 +53,8 @@ fn workers_do_all_the_coding_of_a_large_segment_and_of_the_delta_after_it() {
         }
         // Restoring a delta gives its updates, so its segment is not decoded again.
         let expected_jobs = if item.span.first > 1 { 1 } else { 2 };
-        assert_eq!((jobs, bytes, receiver.get(item.span)), (expected_jobs, stored, delta));
+        let learnt = receiver.get(&sender.log.checks, item.span, &stored);
+        assert_eq!((jobs, bytes, learnt), (expected_jobs, stored, delta));
     }
 }
 

@@ -47,7 +47,7 @@ enum Command {
         /// How many of the valley's seconds pass in one real one.
         #[arg(long, default_value_t = demo::Options::default().speed)]
         speed: f64,
-        /// Divide the valley into two districts, between which news travels in editions.
+        /// Divide the valley into two districts, between which news travels as cores.
         #[arg(long)]
         districts: bool,
         /// Do not open a browser.

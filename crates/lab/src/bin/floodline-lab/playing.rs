@@ -6,7 +6,6 @@ use std::time::Instant;
 
 use clap::Args;
 use floodline_check::History;
-use floodline_fleet::Role;
 use floodline_lab::outcome::{Outcome, Part, Spread};
 use floodline_lab::{Host, LabError, Recall, Scenario, Settings, Share, Time, Valley, Witness};
 use floodline_replica::{Policy, PushPolicy};
@@ -33,9 +32,6 @@ pub struct Play {
     /// Found the fleet as one district, whatever camps.csv says.
     #[arg(long)]
     one_district: bool,
-    /// List these shelters first among their districts' publishers, in this order.
-    #[arg(long, value_delimiter = ',', value_name = "SHELTER,...")]
-    publishers: Vec<String>,
     /// The round trip on every link.
     #[arg(long, default_value_t = 0)]
     round_trip_ms: u32,
@@ -59,12 +55,7 @@ pub fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
     let share = arguments.share.map(|number| Share { number, hosts: arguments.hosts });
     share.as_ref().inspect(|_| witness.expect_only_a_part());
     let spread = (host.reports_commits() && share.is_none()).then(Arc::<Spread>::default);
-    let shelter = |name: &String| {
-        let index = scenario.devices.iter().position(|it| it.device == *name && it.role == Role::Shelter);
-        index.ok_or_else(|| LabError::Scenario(format!("--publishers names {name}, which is not a shelter")))
-    };
     let settings = Settings {
-        publishers: arguments.publishers.iter().map(shelter).collect::<Result<_, _>>()?,
         observer: Some(match spread.clone() {
             Some(spread) => Arc::new((witness.clone(), spread)),
             None => witness.clone(),

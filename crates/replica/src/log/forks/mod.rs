@@ -25,13 +25,14 @@ pub(crate) use self::tips::{Compared, Tips};
 use crate::Millis;
 use crate::bodies::{BodyStore, Bundle};
 use crate::context::Context;
+use crate::districts::disputes;
 use crate::gossip::state::GossipState;
 use crate::link::fault::Fault;
 use crate::log::{Log, Sealed, Segment};
 use crate::membership::Membership;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::timers::Timer;
-use crate::version::{Position, Span};
+use crate::version::{Position, Span, Stream};
 
 /// Begins the key of each such device's row, which lists the records that are known to be affected.
 const FORKED: &[u8] = b"forked ";
@@ -70,6 +71,11 @@ fn note_proof(cx: &mut Context, proof: &ForkProof) {
     cx.timers.set(Timer::ReviewForks, cx.now);
 }
 
+fn note_disputed(cx: &mut Context, membership: &Membership, stream: Stream) {
+    note_fork(&mut *cx.disk, membership.signer_of(stream), &[]);
+    disputes::note_forked(cx, stream);
+}
+
 /// The proofs that this device has found, for streams that no notice speaks of yet.
 pub(crate) fn take_unpublished(disk: &mut dyn Disk, gossip: &GossipState) -> Vec<ForkProof> {
     let mut proofs = Vec::new();
@@ -85,6 +91,16 @@ pub(crate) fn known(disk: &dyn Disk, membership: &Membership, gossip: &GossipSta
     forks.into_iter().map(|(it, records)| Fork { device: it.0, name: membership.name(it), records }).collect()
 }
 
+/// Whether a segment puts other writes than the log does at some positions that both have.
+fn has_other_writes(disk: &dyn Disk, log: &Log, bytes: &[u8]) -> bool {
+    let Some(segment) = Segment::reopen(bytes) else { return false };
+    let (span, mut differs) = (segment.span, false);
+    log.visit(disk, Span { last: span.last.min(log.vector().get(span.stream)), ..span }, |n, had| {
+        differs |= segment.updates[(n - span.first) as usize].id != had.id;
+    });
+    differs
+}
+
 /// Checks that a verified segment, which the log is about to take, goes on from the last entry that the log has.
 pub(crate) fn check_continuity(cx: &mut Context, log: &Log, membership: &Membership, bytes: &[u8]) {
     let Some(sealed) = decode::<Sealed>(bytes) else { return };
@@ -95,11 +111,16 @@ pub(crate) fn check_continuity(cx: &mut Context, log: &Log, membership: &Members
     let is_broken = log.proof_at(disk, previous).is_some_and(|earlier| {
         earlier.verify_positions_by(signer, membership, previous, sealed.proof.before) == Err(Fault::Forged)
     });
-    if sealed.imprint.0.is_some() {
-        if is_broken {
-            note_fork(&mut *cx.disk, signer, &[]);
-        }
+    // A core has no signature of its hub's, so it shows a fork and cannot prove it to others.
+    let is_unproved = !sealed.form.is_whole() || log.has_core_at(last) || log.has_core_at(previous);
+    let follows_another_core = log
+        .core_ending_at(previous)
+        .and_then(|_| log.head_at(disk, previous))
+        .is_some_and(|head| head != sealed.proof.before);
+    if is_unproved && (is_broken || follows_another_core || (previous < last && has_other_writes(disk, log, bytes))) {
+        note_disputed(cx, membership, stream);
     } else if (is_broken || previous < last)
+        && sealed.form.is_whole()
         && let Some((own, segment)) = History::ending_at(disk, log, last).zip(Segment::reopen(bytes))
         && let Some(proof) = ForkProof::of(own, History::of(&sealed, &segment))
     {

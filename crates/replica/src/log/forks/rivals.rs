@@ -25,7 +25,7 @@ const WRITES_A_STEP: usize = 16;
 
 /// The items whose repeats the next step compares, and whether more are left.
 ///
-/// A step looks through the whole log for originals, so it takes as many repeats as an edition can have. It takes whole
+/// A step looks through the whole log for originals, so it takes as many repeats as a segment can have. It takes whole
 /// items, so that each is opened once however its repeats are scattered.
 fn next_to_compare<'a>(log: &'a IndexedLog, compared: &VersionVector) -> (Vec<&'a Item>, bool) {
     let is_due = |item: &&Item| item.repeats.last().is_some_and(|&(n, _)| n > compared.get(item.span.stream));

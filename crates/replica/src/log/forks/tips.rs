@@ -12,10 +12,10 @@ use crate::context::Context;
 use crate::link::Peer;
 use crate::link::fault::Fault;
 use crate::link::message::Bond;
-use crate::log::{Log, Offset};
+use crate::log::{Chain, Form, Log, Offset, Sealed, Segment};
 use crate::membership::Membership;
 use crate::storage::budget::{Budget, Use};
-use crate::storage::rows::{Rows, encode, fingerprint};
+use crate::storage::rows::{Rows, decode, encode, fingerprint};
 use crate::version::{Position, VersionVector};
 
 /// Begins the key of each peer's row, which has the offset in the log before which that peer has compared every end.
@@ -27,6 +27,8 @@ const MAX_TIPS: usize = 32;
 pub(crate) struct Tips {
     /// A hub cannot foresee it, and so cannot choose two histories whose short fingerprints match.
     salt: u32,
+    /// The fingerprints are of the chains' heads, which cores have too. The hub's signatures are quicker to find.
+    by_head: bool,
     ends: Vec<(Position, [u8; 4])>,
 }
 
@@ -36,12 +38,42 @@ pub(crate) struct Compared {
     /// The last end that was compared.
     through: Position,
     /// The answerer's history up to there, if that differs.
-    other: Option<History>,
+    other: Option<Other>,
 }
 
-fn print(disk: &dyn Disk, log: &Log, salt: u32, end: Position) -> Option<[u8; 4]> {
-    log.camp_segment_ending_at(end)?;
-    let [a, b, c, d, ..] = fingerprint(&(salt, log.proof_at(disk, end)?.signature));
+#[derive(Debug, Serialize, Deserialize)]
+enum Other {
+    Whole(History),
+    Core(#[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+impl Other {
+    fn ending_at(disk: &dyn Disk, log: &Log, end: Position) -> Option<Self> {
+        let core = || disk.get(Table::Segments, &log.core_ending_at(end)?.to_be_bytes());
+        History::ending_at(disk, log, end).map(Self::Whole).or_else(|| core().map(Self::Core))
+    }
+
+    /// Where it ends, and the stream's chain there.
+    fn verify(&self, membership: &Membership) -> Result<(Position, Chain), Fault> {
+        match self {
+            Self::Whole(history) => Ok((history.end, history.verify(membership)?)),
+            Self::Core(bytes) => match decode(bytes) {
+                Some(Sealed { form: Form::Core(vouchers), .. }) => {
+                    Ok((Segment::verify(bytes, membership)?.span.end(), vouchers.head()))
+                }
+                _ => Err(Fault::Garbled),
+            },
+        }
+    }
+}
+
+fn print(disk: &dyn Disk, log: &Log, (salt, by_head): (u32, bool), end: Position) -> Option<[u8; 4]> {
+    let [a, b, c, d, ..] = if by_head {
+        fingerprint(&(salt, log.head_at(disk, end)?))
+    } else {
+        log.camp_segment_ending_at(end)?;
+        fingerprint(&(salt, log.proof_at(disk, end)?.signature))
+    };
     Some([a, b, c, d])
 }
 
@@ -66,7 +98,13 @@ fn is_asker(me: &Claims, peer: &Peer) -> bool {
 
 impl Tips {
     /// The next ends for a peer whose vector is `theirs`.
-    pub fn next(cx: &Context, me: &Claims, log: &Log, peer: &Peer, theirs: &VersionVector) -> Option<Self> {
+    pub fn next(
+        cx: &Context,
+        me: &Claims,
+        (log, membership): (&Log, &Membership),
+        peer: &Peer,
+        theirs: &VersionVector,
+    ) -> Option<Self> {
         if !is_asker(me, peer) {
             return None;
         }
@@ -76,8 +114,9 @@ impl Tips {
         let random = log.vector().iter().nth(salt as usize % log.vector().len().max(1));
         let random = random.filter(|_| log.vector() != theirs).map(|(stream, n)| Position { stream, n });
         let ends = random.into_iter().chain(items.map(|(_, item)| item.span.end())).filter(is_shared_end);
-        let prints = ends.filter_map(|end| Some((end, print(&*cx.disk, log, salt, end)?)));
-        Some(Self { salt, ends: prints.take(MAX_TIPS).collect() }).filter(|tips| !tips.ends.is_empty())
+        let by_head = membership.is_divided();
+        let prints = ends.filter_map(|end| Some((end, print(&*cx.disk, log, (salt, by_head), end)?)));
+        Some(Self { salt, by_head, ends: prints.take(MAX_TIPS).collect() }).filter(|tips| !tips.ends.is_empty())
     }
 
     /// Whether more ends are left for the next contact.
@@ -95,9 +134,11 @@ impl Tips {
     /// It stops at the first end that differs. The rest are asked about in the next contact.
     pub fn compare(self, disk: &dyn Disk, log: &Log) -> Result<Compared, Fault> {
         let &(last, _) = self.ends.last().filter(|_| self.ends.len() <= MAX_TIPS).ok_or(Fault::Garbled)?;
-        let differs = |&&(end, theirs): &&_| print(disk, log, self.salt, end).is_some_and(|own| own != theirs);
-        let other = self.ends.iter().find(differs).and_then(|&(end, _)| History::ending_at(disk, log, end));
-        Ok(Compared { through: other.as_ref().map_or(last, |history| history.end), other })
+        let differs =
+            |&&(end, theirs): &&_| print(disk, log, (self.salt, self.by_head), end).is_some_and(|own| own != theirs);
+        let first = self.ends.iter().find(differs).and_then(|&(end, _)| Some((end, Other::ending_at(disk, log, end)?)));
+        let (end, other) = first.unzip();
+        Ok(Compared { through: end.unwrap_or(last), other })
     }
 }
 
@@ -114,12 +155,23 @@ impl Compared {
         log: &Log,
         peer: &Peer,
     ) -> Result<(), Fault> {
-        let own = self.other.as_ref().and_then(|other| History::ending_at(&*cx.disk, log, other.end));
-        if let Some(proof) = own.zip(self.other).and_then(|(own, other)| ForkProof::of(own, other)) {
-            proof.verify(membership)?;
-            super::note_proof(cx, &proof);
+        if let Some(other) = self.other {
+            match (History::ending_at(&*cx.disk, log, self.through), other) {
+                (Some(own), Other::Whole(other)) => {
+                    if let Some(proof) = ForkProof::of(own, other) {
+                        proof.verify(membership)?;
+                        super::note_proof(cx, &proof);
+                    }
+                }
+                (_, other) => {
+                    let (end, head) = other.verify(membership)?;
+                    if log.head_at(&*cx.disk, end).is_some_and(|own| own != head) {
+                        super::note_disputed(cx, membership, end.stream);
+                    }
+                }
+            }
         }
-        if let Some(offset) = log.camp_segment_ending_at(self.through) {
+        if let Some(offset) = log.camp_segment_ending_at(self.through).or_else(|| log.core_ending_at(self.through)) {
             advance(&mut *cx.disk, budget, peer, offset + 1);
         }
         Ok(())

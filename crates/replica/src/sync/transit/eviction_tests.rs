@@ -207,7 +207,7 @@ fn a_segment_that_is_needed_takes_the_disk_from_delivered_ones_and_outlasts_a_re
     (1..=4).for_each(|n| assert!(carrier.offer_segment(body_range(n).span)));
     let (peer, has) = ((DeviceId(99), Role::Shelter), VersionVector::from_iter([(body_range(4).span.stream, 4)]));
     carrier.transit.needs.note_stall(Millis(0));
-    carrier.transit.needs.note_contact(peer, has.into(), Vec::new(), &log, Millis(0));
+    carrier.transit.needs.note_contact(peer, has, Vec::new(), &log, Millis(0));
 
     assert!(carrier.offer_segment(body_range(5).span));
     carrier.transit.trim(&mut *carrier.cx.disk, &log, ROOM.total);

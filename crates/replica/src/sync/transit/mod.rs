@@ -8,7 +8,7 @@
 //! A copy is *pinned* until custody is confirmed elsewhere (`retention`). Pinned copies have a small allowance, beyond
 //! which the device refuses more. The others borrow idle room, and are dropped as soon as anything else needs it.
 //!
-//! An edition can be larger than all the room on a small disk. A segment that does not fit is then carried in memory,
+//! A segment can be larger than all the room on a small disk. A segment that does not fit is then carried in memory,
 //! under the same rule.
 
 #[cfg(test)]
@@ -29,7 +29,7 @@ use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use self::needs::Need;
-pub(crate) use self::needs::{Needs, Relaying, Request, Standing};
+pub(crate) use self::needs::{Needs, Relaying, Request};
 pub(crate) use self::retention::{Elsewhere, Retention};
 use self::retention::{Origin, PeerLogs};
 use self::writes::Whereabouts;
@@ -84,7 +84,7 @@ struct Row {
     since: Millis,
     /// For a segment, the positions that it depends on.
     needs: VersionVector,
-    /// For an edition.
+    /// For a core or an edition.
     origin: Option<Origin>,
     /// For a bundle, how well placed this device is to deliver it.
     worth: f32,
@@ -321,16 +321,14 @@ impl Transit {
     /// The segments in transit that could be given for a need, in order. The need rises to all that could be given for it,
     /// from the log too.
     fn deliverable(&self, need: &mut Need, log: &Log) -> Vec<(Span, u64)> {
-        let logged = log.items_from(0).filter(|(_, item)| item.sealed && need.is_served_by(log, item.span));
-        let logged = Vec::from_iter(logged.map(|(_, item)| (item.span, &item.needs)));
-        let spans = follow(&mut need.has, logged.into_iter().chain(self.segments())).into_iter();
+        let logged = log.items_from(0).filter(|(_, item)| item.sealed).map(|(_, item)| (item.span, &item.needs));
+        let spans = follow(&mut need.has, logged.chain(self.segments())).into_iter();
         spans.filter_map(|span| Some((span, self.rows.get(&Key::Segment(span))?.bytes))).collect()
     }
 
     /// Whether a segment from `source` is the next that some other peer is waiting for.
     pub fn awaits(&self, segment: &Segment, source: DeviceId, log: &Log) -> bool {
-        let may_take = |need: &Need| !segment.cut.is_empty() || need.is_served_by(log, segment.span);
-        self.needs.active().filter(|&(peer, need)| peer != source && may_take(need)).any(|(_, need)| {
+        self.needs.active().filter(|&(peer, _)| peer != source).any(|(_, need)| {
             let mut need = need.clone();
             self.deliverable(&mut need, log);
             !need.has.has(segment.span) && need.has.admits(segment.span, &segment.needs)
@@ -376,7 +374,14 @@ impl Transit {
             self.peers.0.entry(source).or_default().raise(span.stream, span.last);
             cx.disk.save(Table::Answers, &Key::PeerLogs.bytes(), &self.peers);
         }
-        let (key, origin) = (Key::Segment(span), decode(bytes).as_ref().and_then(Origin::of));
+        let sealed = decode::<Sealed>(bytes);
+        let (key, origin) = (Key::Segment(span), sealed.as_ref().and_then(Origin::of));
+        if let Some(sealed) = sealed
+            && self.note_holder_of_past(&sealed, elsewhere.membership)
+        {
+            cx.disk.save(Table::Answers, &Key::PeerLogs.bytes(), &self.peers);
+            self.review_custody(elsewhere);
+        }
         let retention = elsewhere.retention_of_segment(span, origin.as_ref(), &self.peers);
         // One large bundle may have taken all the room, and names must still cross.
         let pinned: u64 = self.segments().map(|(span, _)| self.rows[&Key::Segment(span)].pinned_bytes(key)).sum();
@@ -392,6 +397,26 @@ impl Transit {
         // A restart would drop a pinned copy in memory. Only a border, which news has no other way round, is worth that.
         let may_be_in_memory = retention != Retention::Pinned || elsewhere.membership.is_divided();
         self.rows.contains_key(&key) || (may_be_in_memory && self.put_in_memory(span, bytes, retention, cx.now))
+    }
+
+    /// No receipt comes for another district's cores. But a shelter that has placed a segment keeps all that the segment
+    /// depends on. Returns whether that is news of any core in transit.
+    fn note_holder_of_past(&mut self, Sealed { span, needs, .. }: &Sealed, membership: &Membership) -> bool {
+        let hub = span.stream.0.device;
+        if !membership.is_divided() || membership.get(hub).is_none_or(|it| it.role != Role::Shelter) {
+            return false;
+        }
+        let (mut past, mut total) = (needs.clone(), None);
+        past.raise(span.stream, span.first - 1);
+        while total.replace(past.total()) != Some(past.total()) {
+            let within = Vec::from_iter(self.segments().filter(|&(span, _)| past.has(span)));
+            within.into_iter().for_each(|(_, needs)| past.merge(needs));
+        }
+        let is_pinned_core = |row: &Row| row.origin.is_some() && row.retention == Retention::Pinned;
+        let cores = self.segments().map(|(span, _)| span).filter(|&it| is_pinned_core(&self.rows[&Key::Segment(it)]));
+        let held = Vec::from_iter(cores.filter(|&span| past.has(span)));
+        held.iter().for_each(|span| self.peers.0.entry(hub).or_default().raise(span.stream, span.last));
+        !held.is_empty()
     }
 
     /// The next segment in transit for a peer that `has` those positions.
@@ -495,8 +520,8 @@ impl Transit {
     }
 
     /// Saves what a peer needs during a contact, since a vehicle may be switched off before the link closes.
-    pub fn save_need(&mut self, cx: &mut Context, peer: (DeviceId, Role), standing: Standing, log: &Log) {
-        if let Some(needs) = self.needs.if_cut_off(peer, standing, log, cx.now) {
+    pub fn save_need(&mut self, cx: &mut Context, peer: (DeviceId, Role), has: VersionVector, log: &Log) {
+        if let Some(needs) = self.needs.if_cut_off(peer, has, log, cx.now) {
             cx.disk.save(Table::Answers, &Key::Needs.bytes(), &needs);
         }
     }

@@ -26,50 +26,8 @@ const MAX_HOPS: u8 = 6;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Need {
     pub has: VersionVector,
-    route: Route,
-}
-
-/// How many carriers a need has come through. The top bit says that it has come from across a border.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Route(u8);
-
-impl Route {
-    const ABROAD: u8 = 1 << 7;
-
-    fn hops(self) -> u8 {
-        self.0 & !Self::ABROAD
-    }
-
-    fn is_abroad(self) -> bool {
-        self.0 & Self::ABROAD != 0
-    }
-
-    fn further(self) -> Self {
-        Self(self.0 & Self::ABROAD | (self.hops() + 1).min(MAX_HOPS))
-    }
-}
-
-impl Need {
-    /// Whether whoever is waiting would be given this segment of a log. A district's own segments stay at home.
-    pub(super) fn is_served_by(&self, log: &Log, span: Span) -> bool {
-        !self.route.is_abroad() || log.cuts().is_of_editions(span.stream) || log.cuts().common().has(span)
-    }
-}
-
-/// What a contact has shown of a peer's log.
-#[derive(Clone)]
-pub(crate) struct Standing {
-    /// The positions that the peer has, or has no need of.
-    pub needless: VersionVector,
-    /// For a peer that is not given this district's segments, the positions that it really has. It cannot take a segment
-    /// that depends on any other.
-    pub abroad: Option<VersionVector>,
-}
-
-impl From<VersionVector> for Standing {
-    fn from(needless: VersionVector) -> Self {
-        Self { needless, abroad: None }
-    }
+    /// How many carriers it has come through.
+    hops: u8,
 }
 
 /// Send me segments for these others, up to so many bytes for each.
@@ -87,10 +45,9 @@ impl Request {
     /// serve would shut out the rest.
     pub(super) fn new(all: impl Iterator<Item = (Need, u64)>, floor: &VersionVector, now: Millis) -> Option<Self> {
         let mut wants: Vec<(Need, u64)> = Vec::new();
-        for (need, room) in all.filter(|(need, _)| need.route.hops() < MAX_HOPS) {
-            let is_alike = |it: &Need| it.has == need.has && it.route.is_abroad() == need.route.is_abroad();
-            match wants.iter_mut().find(|(it, _)| is_alike(it)) {
-                Some((same, _)) => same.route.0 = same.route.0.min(need.route.0),
+        for (need, room) in all.filter(|(need, _)| need.hops < MAX_HOPS) {
+            match wants.iter_mut().find(|(it, _)| it.has == need.has) {
+                Some((same, _)) => same.hops = same.hops.min(need.hops),
                 None => wants.push((need, room)),
             }
         }
@@ -109,17 +66,13 @@ pub(crate) struct Relaying {
     sent: BTreeSet<Span>,
     /// The peer's log.
     logged: VersionVector,
-    /// Segments before this offset have waited so long for an edition that they go to any district.
-    overdue_before: Offset,
     is_done: bool,
 }
 
 impl Relaying {
-    pub fn new(request: Request, logged: VersionVector, overdue_before: Offset) -> Result<Self, Fault> {
+    pub fn new(request: Request, logged: VersionVector) -> Result<Self, Fault> {
         let is_modest = request.wants.len() <= MAX_WANTS;
-        is_modest
-            .then_some(Self { request, sent: BTreeSet::new(), logged, overdue_before, is_done: false })
-            .ok_or(Fault::Overloaded)
+        is_modest.then_some(Self { request, sent: BTreeSet::new(), logged, is_done: false }).ok_or(Fault::Overloaded)
     }
 
     pub fn is_done(&self) -> bool {
@@ -139,17 +92,14 @@ impl Relaying {
             let (need, room) = wants.last_mut()?;
             let mut from: Offset = 0;
             while *room > 0 {
-                // An edition is smaller than its segments, and serves a peer of any district.
-                let mut items = log.items_from(from).filter(|&(offset, it)| {
-                    log.cuts().covered(it.span.stream) < it.span.last
-                        && (offset < self.overdue_before || need.is_served_by(log, it.span))
-                });
+                // A stored edition is smaller than its segments.
+                let mut items =
+                    log.items_from(from).filter(|(_, it)| log.cuts().covered(it.span.stream) < it.span.last);
                 let logged =
                     items.find(|(_, it)| it.sealed && !need.has.has(it.span) && need.has.admits(it.span, &it.needs));
                 let next = logged.map(|(_, it)| it.span).or_else(|| transit.next_segment(&need.has));
                 let Some(span) = next else { break };
-                let is_there =
-                    self.logged.has(span) && floor.get(span.stream) < span.first && need.is_served_by(log, span);
+                let is_there = self.logged.has(span) && floor.get(span.stream) < span.first;
                 let has = &mut need.has;
                 if !is_there && !self.sent.contains(&span) {
                     let bytes = match logged {
@@ -176,7 +126,7 @@ impl Relaying {
 
     /// How far the peer can now bring each of the others.
     pub fn into_needs(self) -> impl Iterator<Item = Need> {
-        self.request.wants.into_iter().map(|(need, _)| Need { route: need.route.further(), ..need })
+        self.request.wants.into_iter().map(|(need, _)| Need { hops: need.hops.saturating_add(1), ..need })
     }
 }
 
@@ -220,11 +170,11 @@ impl Needs {
         (self.stalled, self.has_changed) = (Some(now), true);
     }
 
-    /// A contact has ended, after which the peer has that `standing`, and wants segments for the `others`.
+    /// A contact has ended, after which the peer `has` those positions, and wants segments for the `others`.
     pub fn note_contact(
         &mut self,
         peer: (DeviceId, Role),
-        standing: Standing,
+        has: VersionVector,
         others: Vec<Need>,
         log: &Log,
         now: Millis,
@@ -232,24 +182,17 @@ impl Needs {
         let ((device, role), is_stalled) = (peer, self.is_stalled(now));
         let lacked = |has: &VersionVector| {
             let mut ends = log.floor().beyond(has);
-            ends.retain(|stream, last| !log.retains(Span { stream, first: has.get(stream) + 1, last }));
+            ends.retain(|stream, last| !log.has_summaries(Span { stream, first: has.get(stream) + 1, last }));
             ends.iter().map(|(stream, _)| (stream, has.get(stream))).collect::<BTreeSet<_>>()
         };
         // A handheld or a drone skips what its carriers have let go of, which is far quicker than having it fetched.
-        let own = (is_stalled || role >= Role::Truck).then_some(standing);
+        let own = (is_stalled || role >= Role::Truck).then_some(Need { has, hops: 0 });
         let before = self.peers.remove(&device);
         // A peer that is being helped is helped until it has caught up, since the floor may pass it again meanwhile.
         let is_helped = before.as_ref().is_some_and(|before| before.is_active);
         let is_behind = |has: &VersionVector| !lacked(has).is_empty() || (is_helped && !has.covers(log.vector()));
-        let own = own.filter(|it| is_stalled || is_behind(&it.needless));
-        let others = Vec::from_iter(others.into_iter().filter(|it| is_stalled || is_behind(&it.has)));
-        let positions = own.iter().map(|it| &it.needless).chain(others.iter().map(|it| &it.has));
-        let lacked_now = BTreeSet::from_iter(positions.flat_map(lacked));
-        let own = own.map(|Standing { needless, abroad }| match abroad {
-            Some(has) => Need { has, route: Route(Route::ABROAD) },
-            None => Need { has: needless, route: Route(0) },
-        });
-        let needs = Vec::from_iter(own.into_iter().chain(others));
+        let needs: Vec<_> = own.into_iter().chain(others).filter(|it| is_stalled || is_behind(&it.has)).collect();
+        let lacked_now = BTreeSet::from_iter(needs.iter().flat_map(|need| lacked(&need.has)));
         self.has_changed |= before.is_some() || !needs.is_empty();
         if !needs.is_empty() {
             let is_stuck = |before: Peer| before.needs.iter().any(|need| !lacked(&need.has).is_disjoint(&lacked_now));
@@ -262,14 +205,14 @@ impl Needs {
     pub(super) fn if_cut_off(
         &mut self,
         peer: (DeviceId, Role),
-        standing: Standing,
+        has: VersionVector,
         log: &Log,
         now: Millis,
     ) -> Option<Self> {
         let before = self.peers.get(&peer.0).into_iter().flat_map(|before| &before.needs);
-        let others = before.filter(|need| need.route.hops() > 0).cloned().collect();
+        let others = before.filter(|need| need.hops > 0).cloned().collect();
         let mut needs = self.clone();
-        needs.note_contact(peer, standing, others, log, now);
+        needs.note_contact(peer, has, others, log, now);
         // The end of the contact must then save the needs again, whatever it finds.
         self.has_changed = needs.has_changed;
         needs.has_changed.then_some(needs)

@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
+use floodline_fleet::Role;
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +14,7 @@ use crate::custody::copies::Reached;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::release::{Grounds, Release, permit};
 use crate::gossip::state::{Content, GossipState, Topic};
-use crate::log::Sealed;
+use crate::log::{Form, Sealed};
 use crate::membership::Membership;
 use crate::version::{Span, VersionVector};
 
@@ -36,19 +37,24 @@ impl Retention {
 }
 
 /// How far each peer that this carrier has met had got, in the streams that are in transit. Receipts speak only of the
-/// positions whose bodies a device has, which can be days behind, and never of an edition.
+/// positions whose bodies a device has, which can be days behind, and never of a core.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct PeerLogs(pub BTreeMap<DeviceId, VersionVector>);
 
-/// What an edition says of where else its summaries are.
+/// What a core or an edition says of where else its summaries are.
 pub(super) struct Origin {
-    witness: DeviceId,
+    /// They had the whole segments.
+    vouchers: Vec<DeviceId>,
     cut: Vec<Span>,
 }
 
 impl Origin {
     pub fn of(sealed: &Sealed) -> Option<Self> {
-        sealed.imprint.0.as_ref().map(|imprint| Self { witness: imprint.witness, cut: imprint.cut.clone() })
+        match &sealed.form {
+            Form::Whole | Form::Vouched(_) => None,
+            Form::Core(vouchers) => Some(Self { vouchers: vouchers.devices.into(), cut: vec![sealed.span] }),
+            Form::Edition(imprint) => Some(Self { vouchers: vec![imprint.witness], cut: imprint.cut.clone() }),
+        }
     }
 }
 
@@ -100,7 +106,7 @@ impl<'a> Elsewhere<'a> {
         Reached::Log { has_text: self.gossip.holders(write).any(|holder| holder == reporter), is_summary_custodied }
     }
 
-    /// An edition has an `origin`.
+    /// A core or an edition has an `origin`.
     pub(super) fn retention_of_segment(&self, span: Span, origin: Option<&Origin>, peers: &PeerLogs) -> Retention {
         let key = Key::Segment(span);
         // In a divided fleet, a vector also counts segments that the log has never had, and that may be safe nowhere.
@@ -108,11 +114,16 @@ impl<'a> Elsewhere<'a> {
             return Retention::of(permit(key, Grounds::Duplicate));
         }
         let met = || peers.0.iter().filter(move |(_, has)| has.has(span)).map(|(&device, _)| device);
-        let Some(Origin { witness, cut }) = origin else {
-            return Retention::of(self.release(key, self.summary_holders(span).chain(met())));
+        let Some(Origin { vouchers, cut }) = origin else {
+            // Any other device may have only the core.
+            let has_it_whole = |&device: &DeviceId| {
+                let is_shelter = self.membership.get(device).is_some_and(|it| it.role == Role::Shelter);
+                let district = |device| self.membership.first_district(device);
+                !self.membership.is_divided() || (is_shelter && district(device) == district(span.stream.0.device))
+            };
+            return Retention::of(self.release(key, self.summary_holders(span).chain(met().filter(has_it_whole))));
         };
-        // Its publisher and its witness each built it from the segments on their own disks.
-        let known = || met().chain([self.membership.signer_of(span.stream), *witness]);
+        let known = || met().chain([self.membership.signer_of(span.stream)]).chain(vouchers.iter().copied());
         let by_receipts = || {
             let releases = cut.iter().map(|&part| self.release(key, self.summary_holders(part).chain(known())));
             releases.collect::<Option<Vec<_>>>()?.pop()

@@ -32,7 +32,7 @@ fn with_two_needs(disk: &mut dyn Disk, log: &Log) -> Transit {
         let has = [(span(other, 10).stream, 10)];
         transit.needs.note_contact(
             (DeviceId(shelter), Role::Shelter),
-            VersionVector::from_iter(has).into(),
+            VersionVector::from_iter(has),
             Vec::new(),
             log,
             NOW,
@@ -56,13 +56,7 @@ fn segments_go_once_their_peer_has_them_or_has_left_the_route() {
     let (mut disk, log) = (MemoryDisk::new(1 << 20), Log::default());
     let mut transit = with_two_needs(&mut disk, &log);
     let (later, has) = (Millis::hours(24), [1, 2].map(|stream| (span(stream, 1).stream, 10)));
-    transit.needs.note_contact(
-        (DeviceId(1), Role::Shelter),
-        VersionVector::from_iter(has).into(),
-        Vec::new(),
-        &log,
-        later,
-    );
+    transit.needs.note_contact((DeviceId(1), Role::Shelter), VersionVector::from_iter(has), Vec::new(), &log, later);
     transit.review(&mut disk, &log, later, |_| false);
     assert_eq!(Transit::open(&disk, later).bytes(), 1000);
     assert_eq!(Transit::open(&disk, later).needs.peers().count(), 2);
@@ -134,12 +128,12 @@ fn needs_that_no_source_can_serve_do_not_shut_out_the_rest() {
     transit.needs.note_stall(NOW);
     let has = |peer: u32| VersionVector::from_iter([(span(peer % 7, 1).stream, 1)]);
     for peer in 0..21 {
-        transit.needs.note_contact((DeviceId(peer), Role::Truck), has(peer).into(), Vec::new(), &log, NOW);
+        transit.needs.note_contact((DeviceId(peer), Role::Truck), has(peer), Vec::new(), &log, NOW);
     }
     let mut unasked = Vec::from_iter((0..7).map(has));
     for hour in 0..12 {
         let request = transit.request(DeviceId(99), &log, 1000, Millis::hours(hour)).unwrap();
-        let asked = Vec::from_iter(Relaying::new(request, VersionVector::default(), 0).unwrap().into_needs());
+        let asked = Vec::from_iter(Relaying::new(request, VersionVector::default()).unwrap().into_needs());
         assert!(asked.iter().enumerate().all(|(n, need)| !asked[..n].contains(need)), "equal needs are merged");
         unasked.retain(|has| asked.iter().all(|need| need.has != *has));
     }
