@@ -59,6 +59,9 @@ pub struct Device {
     pub capacity_bytes: u64,
     /// Where it starts.
     pub camp: Option<String>,
+    /// It is a shelter in every way, except that it is never one of those that a lasting write must reach.
+    #[serde(default)]
+    pub is_headquarters: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

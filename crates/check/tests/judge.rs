@@ -21,7 +21,13 @@ struct Tale {
 
 impl Tale {
     fn new() -> Self {
-        let device = |(name, role): (&str, _)| Device { name: name.into(), role, capacity_bytes: 1000, camp: None };
+        let device = |(name, role): (&str, _)| Device {
+            name: name.into(),
+            role,
+            capacity_bytes: 1000,
+            camp: None,
+            is_headquarters: false,
+        };
         let devices =
             [("s0", Role::Shelter), ("ana", Role::Handheld), ("ben", Role::Handheld), ("che", Role::Handheld)];
         let history =

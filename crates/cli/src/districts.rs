@@ -148,7 +148,10 @@ impl<'a> Draft<'a> {
         // Naming one camp's district does not put the others in it.
         let the_only_district = (!map.is_divided() && districts.is_empty()).then_some(DistrictId(0));
         let mut homeless = Vec::new();
-        for id in fleet.camp_numbers() {
+        // A headquarters belongs to every district.
+        let camp_of = |(device, _)| fleet.members.get(&device)?.claims.camp;
+        let everywhere = Vec::from_iter(fleet.headquarters().iter().filter_map(camp_of));
+        for id in fleet.camp_numbers().into_iter().filter(|camp| !everywhere.contains(camp)) {
             let name = fleet.camp_name(id).cloned().unwrap_or_default();
             let position = positions.get(&id).copied().or_else(|| fleet.map.as_ref()?.camps.get(&id)?.position);
             match districts.get(&id).copied().or(map.of_camp(id)).or(the_only_district) {

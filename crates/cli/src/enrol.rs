@@ -17,6 +17,7 @@ use serde_json::json;
 
 use crate::districts::{self, Draft, Placement};
 use crate::fleet::KeyFile;
+use crate::headquarters;
 use crate::output::{Output, count};
 
 /// Leaves a store room to work beside the list of a large fleet.
@@ -77,6 +78,10 @@ pub struct Enrol {
     /// A CSV or .xlsx file with the columns name, role and camp, and perhaps capacity, district, publisher, latitude and longitude
     #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "role", "camp", "district", "capacity"])]
     csv: Option<PathBuf>,
+    /// Make it a headquarters, which every device dials at this address when it can. Repeat the flag for more addresses
+    #[arg(long, value_name = "HOST:PORT", value_parser = headquarters::read_address)]
+    #[arg(conflicts_with_all = ["csv", "role", "camp", "district"])]
+    headquarters: Vec<String>,
     /// Where to make the data folders, each named after its device
     #[arg(long, default_value = "devices", value_name = "FOLDER")]
     out: PathBuf,
@@ -328,6 +333,7 @@ fn warnings(fleet: &Fleet, newcomers: &[Newcomer]) -> Vec<String> {
         ));
     }
     let shelters = fleet.members.values().filter(|member| member.claims.role == Role::Shelter);
+    let shelters = shelters.filter(|shelter| !fleet.headquarters().contains(shelter.claims.device));
     let camps: BTreeSet<_> = shelters.map(|shelter| shelter.claims.camp).collect();
     if camps.len() < ADVISED_SHELTERS {
         warnings.push(format!(
@@ -341,12 +347,17 @@ fn warnings(fleet: &Fleet, newcomers: &[Newcomer]) -> Vec<String> {
 
 impl Enrol {
     pub fn run(self, output: Output) -> Result<()> {
-        let Self { name, role, camp, district, capacity, csv, out, first, key } = self;
+        let Self { name, role, camp, district, capacity, csv, headquarters: addresses, out, first, key } = self;
+        let is_headquarters = !addresses.is_empty();
         let (mut authority, _lock) = key.load()?;
         ensure!(
             !authority.fleet.members.is_empty() || first || key.is_original(),
             "this copy of the key was made before any device was enrolled. If the fleet has devices, bring it up to \
              date with `floodline fleet catch-up FOLDER`, from any device's data folder. If it has none, add --first"
+        );
+        ensure!(
+            !is_headquarters || !authority.fleet.members.is_empty(),
+            "enrol the fleet's first devices before its headquarters"
         );
         let staging = Staging::new(&out, &authority.fleet);
         let done = staging.resume(&authority.fleet)?;
@@ -357,6 +368,13 @@ impl Enrol {
             Some(path) => vetting.pass_file(&path)?,
             None => {
                 let (name, camp) = (normalise(&name.unwrap_or_default()), camp.as_deref().map(normalise));
+                let (role, camp) = if is_headquarters { (Role::Shelter, Some(name.clone())) } else { (role, camp) };
+                ensure!(
+                    !is_headquarters
+                        || vetting.done.contains_key(&name)
+                        || !vetting.camps.iter().any(|camp| comparable(camp) == comparable(&name)),
+                    "a headquarters is a camp of its own, and the fleet has one called {name:?}: pick another name"
+                );
                 let placement = Placement::in_district(district.as_deref().map(normalise));
                 vec![vetting.pass(Newcomer { name, role, camp, capacity, placement })?]
             }
@@ -370,6 +388,10 @@ impl Enrol {
                 camp: camp.clone(),
                 seed: random(),
             }));
+            if is_headquarters {
+                headquarters::list(&mut authority, enrolments[0].certificate.claims.device, addresses)?;
+                authority.bring_up_to_date(&mut enrolments);
+            }
             let map = next_map(&authority.fleet, &newcomers, &enrolments);
             if let Some(map) = map.map_err(|mistake| anyhow!("nobody was enrolled; {mistake}"))? {
                 if map.is_divided() {
@@ -391,6 +413,13 @@ impl Enrol {
         }
         if listed.iter().any(|newcomer| newcomer.role == Role::Shelter) {
             tell_earlier_shelters(&out, &authority.fleet);
+        }
+        if is_headquarters {
+            headquarters::tell_earlier_shelters(&out, &authority.fleet);
+            eprintln!(
+                "If the fleet has set out, copy the file `districts` from the new folder into any one device's data \
+                 folder, and restart that device. The address then spreads to the others."
+            );
         }
         warnings(&authority.fleet, &listed).iter().for_each(|warning| eprintln!("Warning: {warning}"));
         let row =

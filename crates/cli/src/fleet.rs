@@ -17,6 +17,7 @@ use serde_json::json;
 
 use crate::districts::Divide;
 use crate::enrol::Enrol;
+use crate::headquarters::Readdress;
 use crate::output::{Output, count, table};
 use crate::passphrase::Passphrase;
 
@@ -74,6 +75,8 @@ pub enum FleetCommand {
     List(KeyFile),
     /// Divide a running fleet into districts, or change its districts
     Divide(Divide),
+    /// Change the addresses of a headquarters, or withdraw it
+    Headquarters(Readdress),
     /// Bring an older copy of the key up to date, from the `fleet` file in a device's data folder
     ///
     /// Use the device that was enrolled last, if you can.
@@ -199,6 +202,7 @@ impl Command {
             Self::Fleet(FleetCommand::List(key)) => list(&key.load()?.0.fleet, output),
             Self::Fleet(FleetCommand::CatchUp { from, key }) => catch_up(from, &key, output),
             Self::Fleet(FleetCommand::Divide(divide)) => divide.run(output),
+            Self::Fleet(FleetCommand::Headquarters(readdress)) => readdress.run(output),
             Self::Enrol(enrol) => enrol.run(output),
             Self::Delegate { shelter, to, key } => delegate(&shelter, to, &key, output),
         }

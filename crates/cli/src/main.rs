@@ -12,6 +12,7 @@ mod enrol;
 mod exposure;
 mod ferries;
 mod fleet;
+mod headquarters;
 mod import;
 mod logging;
 mod output;

@@ -98,6 +98,8 @@ pub enum Action {
     Beacon(Option<Vec<u8>>),
     /// From now on, tell everyone in range of this about once a minute, or of nothing.
     HubTag(Option<HubTag>),
+    /// From now on, look for a headquarters at each of these addresses, which are `host:port`, and at no other.
+    Headquarters(Vec<String>),
     /// Connect. The link may be used at once; if connecting fails, call `closed`.
     Dial {
         link: LinkId,

@@ -96,8 +96,8 @@ impl<'a> Holders<'a> {
         let (mut taken, mut sites) = (Vec::new(), Vec::with_capacity(COPIES));
         for device in devices {
             taken.push(device);
-            let shelter = membership.get(device).filter(|it| it.role == Role::Shelter && !membership.is_lost(device));
-            sites.extend(shelter.map(|it| membership.site_of(it)).filter(|site| !sites.contains(site)));
+            let shelter = membership.get(device).filter(|_| !membership.is_lost(device));
+            sites.extend(shelter.and_then(|it| membership.lasting_site(it)).filter(|site| !sites.contains(site)));
             if sites.len() == COPIES {
                 break;
             }
@@ -111,11 +111,8 @@ impl<'a> Holders<'a> {
 
     /// The sites at which a shelter holds it.
     pub fn sites(&self) -> BTreeSet<Site> {
-        self.devices
-            .iter()
-            .take_while(|device| device.role == Role::Shelter)
-            .map(|device| self.membership.site_of(device))
-            .collect()
+        let shelters = self.devices.iter().take_while(|device| device.role == Role::Shelter);
+        shelters.filter_map(|device| self.membership.lasting_site(device)).collect()
     }
 
     /// Whether a shelter or a vehicle has it.
@@ -163,7 +160,7 @@ impl<'a> Holders<'a> {
         let shelters = self
             .devices
             .iter()
-            .filter(|device| device.role == Role::Shelter && sites.insert(self.membership.site_of(device)));
+            .filter(|device| self.membership.lasting_site(device).is_some_and(|site| sites.insert(site)));
         shelters.take(COPIES).chain(self.devices.iter().take(COPIES)).map(|device| device.device).collect()
     }
 }
@@ -171,8 +168,8 @@ impl<'a> Holders<'a> {
 /// Whether rulings have left fewer than three sites, and so lowered the bar for *lasting*. A shelter that nobody has heard
 /// of may be about to raise it again, so a device with ample room then lets go of nothing for being lasting.
 pub fn is_bar_lowered(membership: &Membership) -> bool {
-    let mut shelters = membership.certificates().map(|it| &it.claims).filter(|it| it.role == Role::Shelter);
-    membership.has_few_shelters() && shelters.any(|it| !membership.shelter_sites().contains(&membership.site_of(it)))
+    let mut sites = membership.certificates().filter_map(|it| membership.lasting_site(&it.claims));
+    membership.has_few_shelters() && sites.any(|site| !membership.shelter_sites().contains(&site))
 }
 
 impl GossipState {

@@ -9,7 +9,7 @@ use floodline_record::DeviceId;
 use floodline_record::trailing::Trailing;
 use serde::{Deserialize, Serialize};
 
-use crate::{CampId, Claims, Lineage, PublicKey, Role, SecretKey, Signature};
+use crate::{CampId, Claims, Headquarters, Lineage, PublicKey, Role, SecretKey, Signature};
 
 const PURPOSE: &str = "district map";
 /// So that a district's summary still reaches the others' overviews after any two losses.
@@ -175,20 +175,32 @@ pub struct SignedMap {
     pub map: DistrictMap,
     pub signature: Signature,
     pub lineage: Trailing<Lineage>,
+    /// Only a map that has a lineage can have this.
+    pub headquarters: Trailing<Headquarters>,
 }
 
-fn bytes(map: &DistrictMap, lineage: &Trailing<Lineage>) -> Vec<u8> {
-    postcard::to_stdvec(&(map, lineage)).expect("a map always encodes")
+fn bytes(map: &DistrictMap, lineage: &Trailing<Lineage>, headquarters: &Trailing<Headquarters>) -> Vec<u8> {
+    postcard::to_stdvec(&(map, lineage, headquarters)).expect("a map always encodes")
 }
 
 impl SignedMap {
-    pub(crate) fn sign(map: DistrictMap, lineage: Option<Lineage>, root: &SecretKey) -> Self {
-        let lineage = Trailing(lineage);
-        Self { signature: root.sign(PURPOSE, &bytes(&map, &lineage)), map, lineage }
+    pub(crate) fn sign(
+        map: DistrictMap,
+        lineage: Option<Lineage>,
+        headquarters: Headquarters,
+        root: &SecretKey,
+    ) -> Self {
+        let headquarters = Trailing(Some(headquarters).filter(|it| !it.is_empty()));
+        let lineage = Trailing(lineage.or_else(|| headquarters.0.as_ref().map(|_| Lineage::of_first(&map))));
+        Self { signature: root.sign(PURPOSE, &bytes(&map, &lineage, &headquarters)), map, lineage, headquarters }
+    }
+
+    pub fn headquarters(&self) -> &Headquarters {
+        self.headquarters.0.as_ref().unwrap_or(Headquarters::NONE)
     }
 
     pub fn is_issued_by(&self, root: &PublicKey) -> bool {
-        root.verifies(PURPOSE, &bytes(&self.map, &self.lineage), &self.signature)
+        root.verifies(PURPOSE, &bytes(&self.map, &self.lineage, &self.headquarters), &self.signature)
     }
 }
 

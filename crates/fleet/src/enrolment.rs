@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::delegation::{SHARES, SPLIT};
 use crate::{
-    CampId, Certificate, Claims, Delegation, DelegationError, DistrictMap, Lineage, Members, PublicKey, Role,
-    SecretKey, Signature, SignedMap,
+    CampId, Certificate, Claims, Delegation, DelegationError, DistrictMap, Headquarters, Lineage, Members, PublicKey,
+    Role, SecretKey, Signature, SignedMap,
 };
 
 /// The numbers of devices that are enrolled after the founders. Volunteers have the numbers above these.
@@ -43,6 +43,11 @@ pub struct Fleet {
 }
 
 impl Fleet {
+    /// As of its map.
+    pub fn headquarters(&self) -> &Headquarters {
+        self.map.as_ref().map_or(Headquarters::NONE, |map| map.headquarters())
+    }
+
     pub fn member_named(&self, name: &str) -> Option<&Claims> {
         self.members.values().map(|certificate| &certificate.claims).find(|claims| claims.name == name)
     }
@@ -175,10 +180,22 @@ impl Authority {
     }
 
     /// Signs a map, with its version raised above the last one's if need be. Devices enrolled from now on start with it.
-    pub fn issue_map(&mut self, mut map: DistrictMap) -> Arc<SignedMap> {
+    pub fn issue_map(&mut self, map: DistrictMap) -> Arc<SignedMap> {
+        self.issue(map, |_, _| {})
+    }
+
+    /// Issues the last map again, with at least that `version`, and with these addresses for a headquarters.
+    pub fn list_headquarters(&mut self, device: DeviceId, addresses: Vec<String>, version: u64) -> Arc<SignedMap> {
+        let last = self.fleet.map.as_ref().map(|last| last.map.clone()).unwrap_or_default();
+        self.issue(DistrictMap { version, ..last }, |list, version| list.set(device, addresses, version))
+    }
+
+    fn issue(&mut self, mut map: DistrictMap, amend: impl FnOnce(&mut Headquarters, u64)) -> Arc<SignedMap> {
         map.version = map.version.max(self.fleet.map.as_ref().map_or(0, |last| last.version) + 1);
         let lineage = self.fleet.map.as_ref().map(|last| Lineage::of(&map, last));
-        self.fleet.map.insert(Arc::new(SignedMap::sign(map, lineage, &self.secret))).clone()
+        let mut headquarters = self.fleet.headquarters().clone();
+        amend(&mut headquarters, map.version);
+        self.fleet.map.insert(Arc::new(SignedMap::sign(map, lineage, headquarters, &self.secret))).clone()
     }
 
     /// Takes in the changes in a map that another copy of this key has issued.
@@ -187,7 +204,9 @@ impl Authority {
         let (earlier, later) = if own.version < other.version { (own, other) } else { (other, own) };
         self.fleet.map = Some(if earlier.has_news_for(&later) {
             let (map, lineage) = later.merged_with([&*earlier]);
-            Arc::new(SignedMap::sign(DistrictMap { version: map.version + 1, ..map }, Some(lineage), &self.secret))
+            let headquarters = Headquarters::merged([earlier.headquarters(), later.headquarters()]);
+            let map = DistrictMap { version: map.version + 1, ..map };
+            Arc::new(SignedMap::sign(map, Some(lineage), headquarters, &self.secret))
         } else {
             later
         });
@@ -196,6 +215,11 @@ impl Authority {
     /// Issues a map, and gives it to devices that have just been enrolled together.
     pub fn issue_map_to(&mut self, map: DistrictMap, enrolled: &mut [Enrolment]) {
         self.issue_map(map);
+        self.bring_up_to_date(enrolled);
+    }
+
+    /// Gives the latest map to devices that have just been enrolled together.
+    pub fn bring_up_to_date(&self, enrolled: &mut [Enrolment]) {
         let fleet = Arc::new(self.fleet.clone());
         enrolled.iter_mut().for_each(|enrolment| enrolment.fleet = fleet.clone());
     }

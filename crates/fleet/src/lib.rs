@@ -4,6 +4,7 @@ mod certificate;
 mod delegation;
 mod districts;
 mod enrolment;
+mod headquarters;
 mod keys;
 mod lineage;
 mod members;
@@ -14,6 +15,7 @@ pub use districts::{
     District, DistrictId, DistrictMap, MappedCamp, PUBLISHERS, Position, SignedMap, TooManyDistricts, edition_alias,
 };
 pub use enrolment::{Applicant, Authority, Enrolment, Fleet, is_drawn_from, later_camp_number};
+pub use headquarters::Headquarters;
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use lineage::Lineage;
 pub use members::Members;

@@ -59,6 +59,10 @@ fn facts(map: &DistrictMap) -> BTreeMap<Subject, Fact<'_>> {
 }
 
 impl Lineage {
+    pub(crate) fn of_first(map: &DistrictMap) -> Self {
+        Self { base: map.version, changed: BTreeMap::new() }
+    }
+
     /// That of a map which was made by changing the `last` one.
     pub(crate) fn of(map: &DistrictMap, last: &SignedMap) -> Self {
         let (mut lineage, before) = (last.lineage(), facts(last));
@@ -71,7 +75,7 @@ impl Lineage {
 impl SignedMap {
     /// A first map has none of its own, and nor has one of an earlier release. Their facts are as old as they are.
     fn lineage(&self) -> Lineage {
-        self.lineage.0.clone().unwrap_or(Lineage { base: self.version, changed: BTreeMap::new() })
+        self.lineage.0.clone().unwrap_or_else(|| Lineage::of_first(self))
     }
 
     /// Once a fleet `is_divided`, a map of one district tells only where the camps are.
@@ -86,6 +90,7 @@ impl SignedMap {
     pub fn has_news_for(&self, other: &Self) -> bool {
         let [ours, theirs] = [self, other].map(|map| map.dated_facts(self.is_divided() || other.is_divided()));
         ours.iter().any(|(subject, (version, _))| theirs.get(subject).is_none_or(|(known, _)| known < version))
+            || self.headquarters().has_news_for(other.headquarters())
     }
 
     /// The map that has the latest change to each fact in this map and in `others`, and its lineage. The order of `others`

@@ -28,7 +28,7 @@ type Pile = Vec<(DeviceId, Event)>;
 /// Camps with no district count as one district together. A map has room for 256, and camps of any more are left off it.
 fn district_map(scenario: &Scenario, settings: &Settings, members: &[Enrolment]) -> DistrictMap {
     let claims = |index: usize| &members[index].certificate.claims;
-    let homes = scenario.devices.iter().enumerate();
+    let homes = scenario.devices.iter().enumerate().filter(|(index, _)| !scenario.headquarters.contains(index));
     let numbers: BTreeMap<_, _> = homes.filter_map(|(index, it)| it.camp.as_ref().zip(claims(index).camp)).collect();
     let mut map = DistrictMap::default();
     for spec in &scenario.camps {
@@ -75,6 +75,11 @@ impl<'a> Founder<'a> {
         if !scenario.camps.is_empty() {
             let map = district_map(scenario, settings, &members);
             authority.issue_map_to(map, &mut members);
+        }
+        for &index in &scenario.headquarters {
+            // The lab's devices hear a headquarters whenever a contact reaches it, and so need no address.
+            authority.list_headquarters(members[index].certificate.claims.device, Vec::new(), 0);
+            authority.bring_up_to_date(&mut members);
         }
         if let Some(first) = members.first().filter(|_| !settings.latecomers.is_empty()) {
             let mut fleet = Fleet::clone(&first.fleet);

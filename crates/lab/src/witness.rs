@@ -53,7 +53,9 @@ impl Witness {
             Events::Listed(events) => events.len() as u64,
             Events::File(path) => path.metadata().map_or(0, |file| file.len() / FILE_BYTES_A_WRITE),
         };
-        let devices = scenario.devices.iter().map(Device::from).collect();
+        let device =
+            |(index, spec)| Device { is_headquarters: scenario.headquarters.contains(&index), ..Device::from(spec) };
+        let devices = scenario.devices.iter().enumerate().map(device).collect();
         let mut recorder = Recorder::new(devices, Timestamp(scenario.heading.start.as_second()), writes);
         recorder.follow_at_most(one_record_in);
         let camps: BTreeSet<_> = scenario.devices.iter().filter_map(|spec| spec.camp.as_ref()).collect();

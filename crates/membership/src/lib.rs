@@ -12,8 +12,8 @@ use floodline_context::fault::Fault;
 use floodline_context::time::ClockDoubts;
 use floodline_context::version::Stream;
 use floodline_fleet::{
-    CampId, Certificate, Claims, DistrictId, DistrictMap, Enrolment, Fleet, PublicKey, Role, Signature, SignedMap,
-    are_alike, edition_alias, is_drawn_from, is_good_name, later_camp_number, letters,
+    CampId, Certificate, Claims, DistrictId, DistrictMap, Enrolment, Fleet, Headquarters, PublicKey, Role, Signature,
+    SignedMap, are_alike, edition_alias, is_drawn_from, is_good_name, later_camp_number, letters,
 };
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,8 @@ pub struct Membership {
     pub latest_map: Option<Arc<SignedMap>>,
     /// Earlier maps with a change or a publisher that their successors left out, by the numbers in their pins.
     pub superseded_maps: BTreeMap<DeviceId, Arc<SignedMap>>,
+    /// The latest that any of those maps says of each.
+    headquarters: Headquarters,
     /// What devices have announced of their own clocks.
     clock_doubts: BTreeMap<DeviceId, ClockDoubts>,
     /// What each shelter has found wrong with its cores.
@@ -87,6 +89,7 @@ impl Membership {
             map: None,
             latest_map: None,
             superseded_maps: BTreeMap::new(),
+            headquarters: Headquarters::default(),
             camps: enrolment.fleet.camp_numbers(),
             camp_names: BTreeMap::new(),
             clock_doubts: BTreeMap::new(),
@@ -269,7 +272,8 @@ impl Membership {
         }
         let latest_first: BTreeSet<_> = shelters.iter().map(|device| (Reverse(device.device), device.camp)).collect();
         centres.extend(latest_first.into_iter().filter_map(|(device, camp)| Some((camp?, Some(device.0)))));
-        (self.shelters, self.shelter_sites) = shelters.into_iter().map(|it| (it.device, self.site_of(it))).unzip();
+        let in_the_field = shelters.into_iter().filter(|it| !self.is_headquarters(it.device));
+        (self.shelters, self.shelter_sites) = in_the_field.map(|it| (it.device, self.site_of(it))).unzip();
         self.centres = centres;
     }
 
@@ -310,6 +314,26 @@ impl Membership {
         let signatures = floodline_context::rows::encode(&Vec::from_iter(self.maps().map(|map| map.signature)));
         let merge = || Arc::new(latest.merged_with(self.superseded_maps.values().map(|map| &**map)).0);
         self.map = Some(self.checks.while_in_use(&[b"merged map", &signatures], merge));
+        let headquarters = Headquarters::merged(self.maps().map(|map| map.headquarters()));
+        if headquarters != self.headquarters {
+            self.headquarters = headquarters;
+            self.revision += 1;
+            self.count_sites();
+        }
+    }
+
+    pub fn headquarters(&self) -> &Headquarters {
+        &self.headquarters
+    }
+
+    pub fn is_headquarters(&self, device: DeviceId) -> bool {
+        self.headquarters.contains(device)
+    }
+
+    /// The site at which this device's copy counts towards *lasting*. A headquarters has none, since one loss would
+    /// otherwise set back every write of the fleet.
+    pub fn lasting_site(&self, device: &Claims) -> Option<Site> {
+        (device.role == Role::Shelter && !self.is_headquarters(device.device)).then(|| self.site_of(device))
     }
 
     /// The hub of a camp's stream, or the publisher of a stream of editions.
@@ -319,7 +343,7 @@ impl Membership {
         districts.find_map(|district| district.publisher_numbered(number)).unwrap_or(number)
     }
 
-    /// The shelters that are not lost.
+    /// The shelters that are not lost, without any headquarters.
     pub fn shelters(&self) -> impl Iterator<Item = &Claims> {
         self.shelters.iter().filter_map(|&shelter| self.get(shelter))
     }
@@ -334,7 +358,7 @@ impl Membership {
     }
 
     pub fn counts_towards_lasting(&self, device: DeviceId) -> bool {
-        self.has_few_shelters() || self.get(device).is_some_and(|device| device.role == Role::Shelter)
+        self.has_few_shelters() || self.get(device).and_then(|device| self.lasting_site(device)).is_some()
     }
 
     /// A revoked device is lost too. So is a number that two devices have, unless both are handhelds: one's receipt
@@ -388,7 +412,9 @@ impl Membership {
     pub fn camps_without_a_shelter(&self, district: Option<DistrictId>) -> Vec<String> {
         let map = self.map.as_ref().filter(|map| map.is_divided());
         let is_near = |camp| map.and_then(|map| map.of_camp(camp)).is_none_or(|its| Some(its) == district);
-        let camps = self.camps().into_iter().filter(|&camp| !self.shelter_sites.contains(&Site::Camp(camp)));
+        let has_headquarters = |camp| self.headquarters.iter().any(|(it, _)| self.camp_of(it) == Some(camp));
+        let has_shelter = |camp| self.shelter_sites.contains(&Site::Camp(camp)) || has_headquarters(camp);
+        let camps = self.camps().into_iter().filter(|&camp| !has_shelter(camp));
         camps.filter(|&camp| is_near(camp)).map(|camp| self.camp_name(camp)).collect()
     }
 

@@ -28,9 +28,11 @@ pub struct Config {
     /// The `links` of devices that a broadcast cannot reach, as `host:port`.
     pub peers: Vec<String>,
     /// Whether this shelter takes every body that its peers hold, so that it can open those records without waiting.
-    /// It is off because bodies are most of the data, and would fill every pass. Turn it on at a headquarters that has a
-    /// good link. See journal/thin-links.md.
+    /// It is off because bodies are most of the data, and would fill every pass. A headquarters does so without it.
+    /// See journal/thin-links.md.
     pub hold_everything: bool,
+    /// The most that this device exchanges with any headquarters in a day. With 0, it does not look for one.
+    pub headquarters_budget: Option<ByteSize>,
     /// Slow links to other shelters that are always up. Only a shelter may have them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub thin_links: Vec<ThinLink>,
@@ -101,6 +103,7 @@ impl Default for Config {
             interfaces: Vec::new(),
             peers: Vec::new(),
             hold_everything: false,
+            headquarters_budget: None,
             thin_links: Vec::new(),
             releases: None,
             keystore: true,
@@ -170,6 +173,9 @@ capacity = {capacity}
 
 # Devices that a broadcast cannot reach, such as over a satellite link. Listing one end is enough.
 # peers = ["base.example.org:7351"]
+
+# On a link that is paid for by the byte, the most to exchange with a headquarters in a day: see docs/headquarters.md.
+# headquarters_budget = "20 MB"
 
 # Slow links between shelters, over TCP or a radio modem: see docs/radio-links.md.
 # thin_links = [{{ serial = "/dev/ttyUSB0", baud = 9600, bits_per_s = 1200, daily_budget = "5 MB" }}]

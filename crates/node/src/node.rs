@@ -201,7 +201,11 @@ impl Setup {
 
         let device = Device {
             folder: store_folder,
-            options: Options { holds_everything: config.hold_everything, ..self.options },
+            options: Options {
+                holds_everything: config.hold_everything,
+                headquarters_budget: config.headquarters_budget.map(|budget| budget.as_u64()),
+                ..self.options
+            },
             surroundings,
             bell,
             time: handle.time.clone(),

@@ -13,6 +13,7 @@ mod districts;
 mod doubts;
 mod encounters;
 mod gossip;
+mod headquarters;
 mod hub;
 mod inventory;
 mod link;
@@ -221,6 +222,7 @@ pub struct Replica {
     handovers: Handovers,
     partials: Partials,
     batch: Batch,
+    dialling: headquarters::Dialling,
     transit: sync::transit::Transit,
     memory_relay: MemoryRelay,
     second_copies: custody::copies::SecondCopies,
@@ -264,7 +266,7 @@ impl Replica {
             time: Timekeeper::open(&*disk, me.role, membership.fleet.founded, started, now.wall),
             outbox: Outbox::open(&*disk, included),
             gossip: GossipState::open(&*disk, &mut membership),
-            districts: Districts::open(&*disk, &me, membership.map.clone(), started + SAVE_CLOCK_EVERY),
+            districts: Districts::open(&*disk, &me, &membership, started + SAVE_CLOCK_EVERY),
             scoping: Scoping::open(&*disk, &membership),
             history: History::open(&*disk, (me.role == floodline_fleet::Role::Shelter).then_some(&*log)),
             body_store: BodyStore::open(&*disk, &log),
@@ -286,6 +288,7 @@ impl Replica {
             second_copies: custody::copies::SecondCopies::open(&*disk),
             transit: sync::transit::Transit::open(&*disk, started),
             stays: Stays::open(&*disk),
+            dialling: headquarters::Dialling::open(&*disk, options.headquarters_budget),
             log_holes: Holes::open(&*disk),
             room: Room::default(),
             sheltered: Sheltered::default(),
@@ -549,6 +552,10 @@ impl Replica {
                 if let Some(doubts) = self.time.revise(self.membership.clock_doubts(self.me.device), latest_seq) {
                     self.publish(gossip::state::Topic::Clock, &doubts);
                 }
+            }
+            let me = (self.me.device, &self.membership);
+            for id in self.dialling.advance(&mut self.cx, me, &mut self.hearing, &self.links, &mut self.exchanges) {
+                self.hang_up(id);
             }
             self.advance_exchanges();
             self.hub.admit_next(&mut self.cx, &mut self.links, &self.exchanges);

@@ -36,6 +36,8 @@ pub struct Options {
     pub is_read_only: bool,
     /// This shelter asks its peers for every body that they hold, and not only for its share. Other roles ignore it.
     pub holds_everything: bool,
+    /// The most bytes that this device exchanges with any headquarters in a day, both ways together.
+    pub headquarters_budget: Option<u64>,
     /// The host keeps it true while a thief could read the disk. Peers are told as they link.
     pub is_unprotected: std::sync::Arc<std::sync::atomic::AtomicBool>,
 }

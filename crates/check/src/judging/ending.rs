@@ -158,7 +158,10 @@ impl<'h> Judge<'h> {
                 self.history.device_ids().filter(|id| closing.groups[index(*id)] == Some(number)).collect();
             let (shelters, absent): (Vec<_>, Vec<_>) =
                 self.shelters.iter().partition(|shelter| members.contains(shelter));
-            let absent_shelters = absent.into_iter().filter(|lost| !self.knows_is_lost(shelters[0], *lost)).count();
+            let absent_shelters = absent
+                .into_iter()
+                .filter(|lost| self.is_home(*lost) && !self.knows_is_lost(shelters[0], *lost))
+                .count();
             let group = Group { cut_off: self.cut_off_from(&members), members, shelters, absent_shelters };
             // Two losses could strand these, and no device has room to mend that. A mark would be a false one.
             let unmarkable = self.pasts.perhaps_resting_on(self.ledger, |earlier| {
@@ -197,7 +200,7 @@ impl<'h> Judge<'h> {
     }
 
     fn check_none_stranded(&self, verdict: &mut Verdict) {
-        let shelters_lost = self.losses.iter().filter(|device| self.is_shelter(**device)).count();
+        let shelters_lost = self.losses.iter().filter(|device| self.is_home(**device)).count();
         let frail = self.pasts.resting_on(|earlier| self.copies.summary_holders(earlier).nth(LOSSES_COVERED).is_none());
         let on_the_revoked = self.resting_on_the_revoked();
         for (number, stage) in self.holders.stages.iter().enumerate() {
@@ -254,13 +257,14 @@ impl<'h> Judge<'h> {
 
     fn homes_due(&self, group: &Group) -> usize {
         let reachable = self.sheltered_camps(group.shelters.iter().copied());
-        self.homes_needed().saturating_sub(group.absent_shelters).clamp(1, reachable)
+        self.homes_needed().saturating_sub(group.absent_shelters).max(1).min(reachable)
     }
 
     /// Shelters that share a camp count separately here, so that a fleet with few camps still owes three.
     fn whole_copies_due(&self, group: &Group) -> usize {
-        let in_fleet = self.shelters.iter().filter(|shelter| !self.is_ruled_out(**shelter)).count();
-        let due = in_fleet.min(3).saturating_sub(group.absent_shelters).min(group.shelters.len());
+        let in_fleet = self.shelters.iter().filter(|it| self.is_home(**it) && !self.is_ruled_out(**it)).count();
+        let in_group = group.shelters.iter().filter(|it| self.is_home(**it)).count();
+        let due = in_fleet.min(3).saturating_sub(group.absent_shelters).min(in_group);
         due.max(self.homes_due(group))
     }
 

@@ -238,9 +238,14 @@ impl Judge<'_> {
         self.sheltered_camps(shelters)
     }
 
+    /// Whether it can be one of the shelters that make a write lasting.
+    pub(super) fn is_home(&self, device: DeviceId) -> bool {
+        self.is_shelter(device) && !self.history.device(device).is_headquarters
+    }
+
     /// The number of camps in which these devices include a shelter, up to the 3 that a promise can ask for.
     pub(super) fn sheltered_camps(&self, devices: impl Iterator<Item = DeviceId>) -> usize {
-        let camps = devices.filter(|device| self.is_shelter(*device)).map(|shelter| &self.history.device(shelter).camp);
+        let camps = devices.filter(|device| self.is_home(*device)).map(|shelter| &self.history.device(shelter).camp);
         let mut met = BTreeSet::new();
         camps.filter(|camp| met.insert(*camp)).take(3).count()
     }

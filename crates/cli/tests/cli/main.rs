@@ -10,6 +10,7 @@ mod edits;
 mod enrolment;
 mod following;
 mod full_drives;
+mod headquarters;
 mod keys;
 mod links;
 mod locks;

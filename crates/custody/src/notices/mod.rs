@@ -164,7 +164,7 @@ impl Notice {
     pub fn of_map(map: &SignedMap) -> Self {
         let [high, low, ..] = fingerprint(&map.signature);
         let version = map.version << 16 | u64::from(u16::from_be_bytes([high, low]));
-        let content = encode(&(&map.map, &map.lineage));
+        let content = encode(&(&map.map, &map.lineage, &map.headquarters));
         Self { pin: MAP, version, content, signature: map.signature, holdings: OnceLock::new() }
     }
 
@@ -177,8 +177,8 @@ impl Notice {
     /// The map in this notice, if the fleet's key signed it.
     fn verified_map(&self, membership: &Membership) -> Result<Arc<SignedMap>, Fault> {
         membership.checks.once(&[b"map", &encode(self)], || {
-            let (map, lineage) = decode(&self.content).ok_or(Fault::Garbled)?;
-            let map = SignedMap { map, signature: self.signature, lineage };
+            let (map, lineage, headquarters) = decode(&self.content).ok_or(Fault::Garbled)?;
+            let map = SignedMap { map, signature: self.signature, lineage, headquarters };
             if [Self::of_map(&map), Self::of_superseded_map(&map)].contains(self)
                 && map.is_issued_by(&membership.fleet.root)
             {

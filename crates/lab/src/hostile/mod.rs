@@ -2,6 +2,7 @@
 
 mod crowded;
 mod hardship;
+mod headquarters;
 mod province;
 mod shrink;
 mod sweep;

@@ -5,6 +5,7 @@
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::headquarters::Headquarters;
 use super::world::{Draw, World, tell};
 
 /// It is twice the longest timer, after which a text that is not lasting goes to every district.
@@ -50,12 +51,13 @@ struct Province {
     troubles: Vec<Trouble>,
     is_large: bool,
     districts: Vec<District>,
+    headquarters: Option<Headquarters>,
     /// The devices of the camp that has yet to open.
     latecomers: Vec<(String, Option<String>)>,
 }
 
 pub(super) fn story(mut world: World, draw: Draw) -> String {
-    let Draw { trouble: only, large: is_large, tiny_disks, thin_links, fetches, .. } = draw;
+    let Draw { trouble: only, large: is_large, tiny_disks, thin_links, fetches, headquarters, .. } = draw;
     let all = <Trouble as clap::ValueEnum>::value_variants();
     let mut troubles = vec![world.pick(all)];
     for &other in all {
@@ -65,8 +67,10 @@ pub(super) fn story(mut world: World, draw: Draw) -> String {
     }
     let troubles = only.map_or(troubles, |only| vec![only]);
     tell!(world, "# {troubles:?}");
-    let mut province = Province { world, troubles, is_large, districts: Vec::new(), latecomers: Vec::new() };
+    let mut province =
+        Province { world, troubles, is_large, districts: Vec::new(), headquarters: None, latecomers: Vec::new() };
     province.settle(tiny_disks);
+    province.headquarters = headquarters.then(|| Headquarters::found(&mut province.world));
     province.live();
     for trouble in province.troubles.clone() {
         province.strike(trouble);
@@ -76,6 +80,9 @@ pub(super) fn story(mut world: World, draw: Draw) -> String {
     province.plan_routes();
     if fetches {
         province.send_for_records();
+    }
+    if let Some(headquarters) = province.headquarters.take() {
+        headquarters.settle(&mut province.world);
     }
     tell!(province.world, "heal {HEALING}");
     if thin_links {
@@ -190,6 +197,9 @@ impl Province {
         for _ in 0..self.world.rng.gen_range(2..6) {
             if self.has(Trouble::BusyCamp) {
                 self.rush(&self.districts[1].camps[0].clone());
+            }
+            if let Some(headquarters) = &mut self.headquarters {
+                headquarters.flicker(&mut self.world);
             }
             self.world.burst();
             for _ in 0..self.world.pick(&[0, 1, 1, 2, 4]) {

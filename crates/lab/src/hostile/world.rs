@@ -72,6 +72,11 @@ pub struct Draw {
     // thin links or to cores. See journal/hostile-districts.md.
     #[arg(long, requires = "districts")]
     pub thin_links: bool,
+    /// Add a headquarters and an empty standby, whose links come and go. The first may be wiped or lost.
+    // Nothing else tests a headquarters under faults. It is off so that a seed keeps its world. Turn it on after a change to
+    // links, to sealing or to cores. See journal/headquarters.md.
+    #[arg(long, requires = "districts")]
+    pub headquarters: bool,
     /// Have each shelter send for two records before the healing.
     // It tests asks across borders. It is off because a fetched body can hide one that routing failed to deliver. Try both
     // after a change to districts. See journal/hostile-districts.md.

@@ -18,7 +18,7 @@ impl Scenario {
         let path = folder.join(HEADING);
         let text = fs::read(&path)
             .map_err(|error| LabError::in_file(&path)(format!("{error}: give the path of a scenario's folder")))?;
-        Ok(Self {
+        let scenario = Self {
             heading: serde_json::from_slice(&text).map_err(LabError::in_file(&path))?,
             devices: read_csv(&folder.join("devices.csv"))?,
             camps: if folder.join(CAMPS).exists() { read_csv(&folder.join(CAMPS))? } else { Vec::new() },
@@ -27,7 +27,9 @@ impl Scenario {
             faults: read_csv(&folder.join("faults.csv"))?,
             events: Events::File(folder.join(EVENTS)),
             probes: read_csv(&folder.join("probes.csv"))?,
-        })
+            headquarters: Default::default(),
+        };
+        Ok(Self { headquarters: scenario.likely_headquarters(), ..scenario })
     }
 
     pub fn write(&self, folder: &Path) -> Result<(), LabError> {

@@ -4,6 +4,7 @@ mod busiest;
 mod events;
 mod files;
 mod generate;
+mod headquarters;
 pub(crate) mod words;
 
 pub use events::{Event, Events, Fields, Op};
@@ -30,6 +31,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     pub events: Events,
     pub probes: Vec<Probe>,
+    /// The shelters, by index, that are set up as headquarters. The files do not say, so `read` works it out.
+    pub headquarters: std::collections::BTreeSet<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,7 +86,7 @@ impl DeviceSpec {
 impl From<&DeviceSpec> for floodline_check::Device {
     fn from(spec: &DeviceSpec) -> Self {
         let DeviceSpec { device: name, role, capacity_bytes, camp } = spec.clone();
-        Self { name, role, capacity_bytes, camp }
+        Self { name, role, capacity_bytes, camp, is_headquarters: false }
     }
 }
 

@@ -14,6 +14,8 @@ use crate::{LabError, Scenario, Settings, Time};
 const ANSWER: Time = Time::seconds(4);
 /// After a night, devices are on for at least this long before the next step.
 const MORNING: Time = Time::minutes(10);
+/// How long a camp reaches a headquarters in a round.
+const LINK: Time = Time::minutes(4);
 const PASS_BYTES: u64 = 7_500_000;
 /// In healing, every vehicle passes every camp and every lone device once a round.
 const HEALING_ROUNDS: usize = 12;
@@ -35,6 +37,8 @@ struct Teller {
     routes: BTreeMap<String, Vec<String>>,
     /// The ends of each thin link, and its bits a second.
     uplinks: Vec<(String, String, f64)>,
+    /// The camps and devices that reach every headquarters in each round.
+    linked: Vec<String>,
     nights: Option<Nights>,
     /// In a round, the drive goes to every device, and no vehicle passes.
     is_by_drive: bool,
@@ -112,6 +116,11 @@ impl Teller {
                     self.settings.publishers.push(self.index(shelter)?);
                 }
             }
+            ["headquarters", camp, shelter] => {
+                self.enrol(&[shelter], Some(camp))?;
+                self.scenario.headquarters.insert(self.index(shelter)?);
+            }
+            ["linked", ref stops @ ..] => self.linked = stops.iter().map(|stop| stop.to_string()).collect(),
             ["capacity", size, ref devices @ ..] => {
                 for device in devices {
                     let index = self.index(device)?;
@@ -318,7 +327,13 @@ impl Teller {
     /// the lone devices in any case. Each handheld that has a route walks on to its next stop.
     fn round(&mut self) -> Result<(), String> {
         let (mut vehicles, mut stops, mut loners) = (Vec::new(), BTreeSet::new(), Vec::new());
-        for spec in self.scenario.devices.iter().filter(|spec| !self.gone.contains(&spec.device)) {
+        let headquarters = self.scenario.headquarters.iter().map(|&index| self.scenario.devices[index].device.clone());
+        let headquarters = Vec::from_iter(headquarters);
+        for stop in self.linked.clone() {
+            headquarters.iter().for_each(|shelter| self.meet(&stop, shelter, LINK, PASS_BYTES));
+        }
+        let is_on_the_ground = |device| !self.gone.contains(device) && !headquarters.contains(device);
+        for spec in self.scenario.devices.iter().filter(|spec| is_on_the_ground(&spec.device)) {
             let device = spec.device.clone();
             if let Some(route) = self.routes.get_mut(&device).filter(|it| !spec.role.is_vehicle() && !it.is_empty()) {
                 self.scenario.moves.push(Move { t: self.now, device: device.clone(), camp: Some(route[0].clone()) });

@@ -35,6 +35,19 @@ fn worlds_with_thin_links_and_fetches_keep_every_promise() {
     assert_eq!(hostile::trial(0..4, draw, || {}).unwrap().failures, Default::default());
 }
 
+#[test]
+fn worlds_with_a_headquarters_keep_every_promise() {
+    let draw = Draw { districts: true, headquarters: true, ..Draw::default() };
+    assert_eq!(hostile::trial(0..6, draw, || {}).unwrap().failures, Default::default());
+}
+
+#[test]
+fn news_and_texts_cross_a_headquarters() {
+    let files = stories_in("headquarters");
+    assert!(!files.is_empty());
+    files.par_iter().for_each(|file| assert_ends_well(&std::fs::read_to_string(file).unwrap(), &Simulator));
+}
+
 /// `scripts/planted-bugs` shows that each story fails without its rule.
 #[test]
 fn news_crosses_borders_in_order() {

@@ -145,7 +145,7 @@ impl Announcer {
     }
 
     /// A member with no beacon gives its membership, so that a member of an unlinked hub answers with that hub's beacon.
-    fn ask_once(&self, to: SocketAddr, hub_tag: Option<HubTag>, is_unanswered: bool) -> io::Result<()> {
+    pub fn ask_once(&self, to: SocketAddr, hub_tag: Option<HubTag>, is_unanswered: bool) -> io::Result<()> {
         let destination = is_unanswered.then(|| self.seal.close_destination(to.ip()));
         let membership = hub_tag.filter(|_| self.beacon.borrow().is_none()).map(|it| self.seal.close_membership(it));
         for datagram in destination.into_iter().chain(membership) {

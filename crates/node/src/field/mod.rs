@@ -7,6 +7,7 @@ mod cadence;
 mod discovery;
 mod door;
 mod earshot;
+mod headquarters;
 mod link;
 mod lookahead;
 mod memberships;
@@ -95,6 +96,7 @@ pub struct Field {
     in_range: watch::Receiver<BTreeMap<Address, InRange>>,
     reachability: Reachability,
     hub_tag: watch::Sender<Option<HubTag>>,
+    headquarters: watch::Sender<Vec<String>>,
     members_in_range: watch::Receiver<BTreeSet<HubTag>>,
     /// The hosts whose beacons stop being heard.
     silenced: tokio::sync::broadcast::Sender<IpAddr>,
@@ -133,6 +135,8 @@ impl Field {
             thin_networks: thin_networks.clone(),
         };
         handle.reachability.watch(config, Instant::now().into());
+        let headquarters = watch::Sender::default();
+        handle.spawn_vital(headquarters::look_for(announcer.clone(), headquarters.subscribe(), hub_tag.subscribe()));
         let discovery = Discovery::new(announcer, handle.clone(), shared, hub_tag.subscribe(), silenced.clone());
         let (dialled, dials) = mpsc::unbounded_channel();
         let (in_range, members_in_range) = (discovery.in_range(), discovery.members_in_range());
@@ -161,6 +165,7 @@ impl Field {
             in_range,
             reachability: handle.reachability.clone(),
             hub_tag,
+            headquarters,
             members_in_range,
             silenced,
             dialled,
@@ -307,6 +312,7 @@ impl Surroundings for Field {
         match action {
             Action::Beacon(beacon) => self.watchdog.announce(beacon),
             Action::HubTag(hub_tag) => _ = self.hub_tag.send_replace(hub_tag),
+            Action::Headquarters(addresses) => _ = self.headquarters.send_replace(addresses),
             Action::Dial { link, address } => {
                 let _ = self.dialled.send(address);
                 let routes = self.in_range.borrow().get(&address).map(|peer| peer.routes.clone());

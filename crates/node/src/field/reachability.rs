@@ -20,8 +20,10 @@ pub const FIXED_SILENCE: Duration = Duration::from_secs(90);
 const STALLS_WITHIN: Duration = Duration::from_secs(90);
 const STALLS: &str = "links to it open, and then what is sent is not acknowledged: something on the way loses packets";
 
-/// One entry of `peers`.
+/// One entry of `peers`, or one address of a headquarters.
 struct FixedPeer {
+    /// Only the map lists it, so its silence is not reported.
+    is_headquarters: bool,
     /// Every address that it has resolved to.
     addresses: BTreeSet<SocketAddr>,
     /// When it will have been silent for too long.
@@ -30,6 +32,12 @@ struct FixedPeer {
     error: Option<(LinkFailure, String)>,
     /// When a link to it last ended with bytes unacknowledged, and whether the one before had too.
     stall: Option<(Instant, bool)>,
+}
+
+impl FixedPeer {
+    fn unheard(is_headquarters: bool, answer_due: Instant) -> Self {
+        Self { is_headquarters, addresses: BTreeSet::new(), answer_due, error: None, stall: None }
+    }
 }
 
 #[derive(Default)]
@@ -51,12 +59,7 @@ impl Reachability {
     }
 
     pub(super) fn watch(&self, config: &Config, now: Instant) {
-        let unheard = || FixedPeer {
-            addresses: BTreeSet::new(),
-            answer_due: now + FIRST_ANSWER_WITHIN,
-            error: None,
-            stall: None,
-        };
+        let unheard = || FixedPeer::unheard(false, now + FIRST_ANSWER_WITHIN);
         *self.state() = State {
             peers: config.peers.iter().map(|peer| (peer.clone(), unheard())).collect(),
             thin_links: config.thin_links.iter().map(|it| (it.name(), (now + FIRST_ANSWER_WITHIN, None))).collect(),
@@ -64,7 +67,15 @@ impl Reachability {
         };
     }
 
-    /// Whether `peers` has any of these addresses.
+    pub(super) fn list_headquarters(&self, addresses: &[String]) {
+        let peers = &mut self.state().peers;
+        peers.retain(|address, peer| !peer.is_headquarters || addresses.contains(address));
+        for address in addresses {
+            peers.entry(address.clone()).or_insert_with(|| FixedPeer::unheard(true, Instant::now()));
+        }
+    }
+
+    /// Whether `peers` or the map has any of these addresses.
     pub(super) fn lists_any(&self, routes: &[SocketAddr]) -> bool {
         self.state().peers.values().any(|peer| routes.iter().any(|route| peer.addresses.contains(route)))
     }
@@ -131,6 +142,7 @@ impl Reachability {
                     peer.stall.filter(|&(last, is_repeat)| is_repeat && now < last + STALLS_WITHIN)?;
                     (LinkFailure::Dropped, Some(STALLS.into()))
                 }
+                None if peer.is_headquarters => return None,
                 // The look-up has not returned yet.
                 None if peer.addresses.is_empty() => (LinkFailure::UnknownHost, None),
                 None => (LinkFailure::NoAnswer, None),

@@ -290,7 +290,9 @@ impl Replica {
     /// By rank, and among equals the oldest first. Of the hold's bundles, it has the first `count` that have not been offered.
     pub(crate) fn offers_for(&mut self, id: LinkId, count: usize) -> Vec<Offer> {
         let mut offers: Vec<_> = self.answers_for(id);
-        if self.exchanges.is_thin(id) {
+        let is_thrifty = self.exchanges.get(&id).is_some_and(|it| it.is_thrifty);
+        offers.retain(|offer| !(is_thrifty && offer.is_unhurried()));
+        if self.exchanges.is_thin(id) || is_thrifty {
             return offers;
         }
         let (luck, own_reach) = (self.cx.rng.next_u64(), self.scores.reach(self.cx.now));
@@ -304,7 +306,8 @@ impl Replica {
         let only_reads =
             peer.bond == Bond::Camp && peer.role == Role::Handheld && !takes_bundles && self.links.upstream != Some(id);
         let only_native = only_keeps && !self.membership.has_few_shelters();
-        let (exchange, is_home) = (self.exchanges.get(&id), self.districts.is_home_of(peer));
+        let (exchange, is_home) =
+            (self.exchanges.get(&id), self.districts.is_home_of(peer) || self.districts.is_headquarters());
         // Within its district, a peer that lacks a bundle's summaries may carry it in transit. An export goes only where its
         // summaries have gone, since a copy in transit abroad would never hear that it can be dropped.
         let has_summaries = |span| exchange.is_some_and(|exchange| exchange.peer_has(&self.log, span));

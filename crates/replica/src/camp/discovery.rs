@@ -75,6 +75,8 @@ pub(crate) struct Hearing {
     other_versions: BTreeSet<(DeviceId, u8)>,
     /// The neighbours that this device's settings list. It dials those whatever its duty.
     pub listed: BTreeSet<Address>,
+    /// The day's budget for links to a headquarters is spent.
+    pub ignores_headquarters: bool,
     pub announced: Option<Beacon>,
     /// Those that devices in range have announced.
     pub memberships: BTreeSet<HubTag>,
@@ -183,7 +185,10 @@ impl Hearing {
     /// All but the revoked, and those whose disks take no writes.
     pub(crate) fn audible(&self, membership: &Membership) -> impl Iterator<Item = (Address, &Neighbour)> {
         let heard = self.neighbours.iter().map(|(&address, neighbour)| (address, neighbour));
-        heard.filter(|(_, heard)| !heard.beacon.is_read_only && !membership.is_revoked(heard.beacon.device))
+        let is_ignored = |device| self.ignores_headquarters && membership.is_headquarters(device);
+        heard.filter(move |(_, Neighbour { beacon, .. })| {
+            !beacon.is_read_only && !membership.is_revoked(beacon.device) && !is_ignored(beacon.device)
+        })
     }
 
     /// The beacon of a revoked device, if any is heard, and if possible of one that has members.
@@ -192,9 +197,12 @@ impl Hearing {
         heard.filter(|hub| membership.is_revoked(hub.device)).min_by_key(|hub| !hub.attended)
     }
 
-    /// The hubs that this device could join.
+    /// The hubs that this device could join. A camp keeps its own hub while it reaches a headquarters, since the link may
+    /// fail at any moment, and each of its devices would download the same news.
     pub fn hubs(&self, membership: &Membership, me: &Claims) -> impl Iterator<Item = (Address, &Neighbour)> {
-        self.audible(membership).filter(|(_, heard)| heard.beacon.admits(me.role, me.camp))
+        let is_near = |hub: &Beacon| !membership.is_headquarters(hub.device) || hub.camp == me.camp;
+        self.audible(membership)
+            .filter(move |(_, heard)| heard.beacon.admits(me.role, me.camp) && is_near(&heard.beacon))
     }
 
     pub(crate) fn listen(
@@ -224,6 +232,9 @@ impl Hearing {
         // If there are too many, those in use stay, and repeaters are the first to go.
         beacons.sort_by_key(|(address, beacon)| (!links.is_dialling(*address), beacon.hops));
         for (address, beacon) in beacons.into_iter().take(MAX_HEARD) {
+            if membership.is_headquarters(beacon.device) && beacon.hops == 0 {
+                self.listed.insert(address);
+            }
             let known = before.remove(&address).filter(|known| known.beacon.device == beacon.device);
             if known.is_none() && beacon.role.is_vehicle() && duty == Duty::Hub {
                 // It is about to dial, and sealing can be done while it does.

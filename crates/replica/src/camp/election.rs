@@ -127,7 +127,9 @@ impl Replica {
                 |&peer: &DeviceId| !is_vehicle(peer) || (self.me.role.is_vehicle() && link.address.is_some());
             self.hearing.expected_peer(self.cx.now, link).filter(is_listed)
         });
-        hubs.collect::<BTreeSet<_>>().into_iter().take(MAX_LINKED).collect()
+        // Members would otherwise keep dialling a headquarters for a hub that has spent its budget.
+        let ignored = self.membership.headquarters().iter().filter(|_| self.hearing.ignores_headquarters);
+        hubs.chain(ignored.map(|(device, _)| device)).collect::<BTreeSet<_>>().into_iter().take(MAX_LINKED).collect()
     }
 
     /// Those who would make the best hub wait least.
@@ -359,7 +361,10 @@ impl Replica {
             Some(since.max(heard.since) + VEHICLES_LINK_WITHIN)
         };
         let (own, is_vehicle) = (self.beacon(), self.me.role.is_vehicle());
+        let is_headquarters = |beacon: &Beacon| self.membership.is_headquarters(beacon.device);
         let is_wanted = |heard: &Neighbour| match (is_vehicle, heard.beacon.role.is_vehicle()) {
+            // Most of those who reach a headquarters are behind NAT, so it leaves the dialling to them.
+            _ if is_headquarters(&own) && !is_headquarters(&heard.beacon) => false,
             (true, false) => true,
             (true, true) => (is_first(heard) || stray_from(heard).is_some()) && heard.beacon.rank() > own.rank(),
             (false, false) => successor.is_none_or(|successor| successor == heard.beacon.device),
@@ -369,7 +374,10 @@ impl Replica {
         // Of two hubs, the one with the higher number dials first. One that is heard through a repeater may not hear
         // this one, and is not waited for.
         let dials_first = |heard: &Neighbour| {
-            is_vehicle || (heard.beacon.device < own.device && !heard.beacon.role.is_vehicle()) || heard.beacon.hops > 0
+            is_vehicle
+                || (heard.beacon.device < own.device && !heard.beacon.role.is_vehicle())
+                || heard.beacon.hops > 0
+                || (is_headquarters(&heard.beacon) && !is_headquarters(&own))
         };
         let is_served = |heard: &Neighbour| {
             let mut links = self.links.values().filter(|link| link.is_far() || link.is_joining());

@@ -52,12 +52,12 @@ impl Replica {
         }
         // Another camp's kiosk gives a person's place until their mark arrives.
         let is_urgent = self.log.index().bears_on_marks(&entry.write.update);
-        let far = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far);
+        let far = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far && !exchange.is_paced());
         if let Some(opened) = far.filter_map(|(id, _)| self.links.get(id)).map(|link| link.opened).max() {
             let pause = if self.cx.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 };
             self.cx.timers.set(Timer::Seal, self.last_seal + if is_urgent { RESEAL_FOR_A_MARK } else { pause });
         }
-        if let Some(interval) = self.exchanges.thin_seal_interval(&self.membership) {
+        if let Some(interval) = self.exchanges.paced_seal_interval(&self.membership) {
             let due = if is_urgent { self.cx.now } else { self.batch.next_seal(interval) };
             self.cx.timers.set(Timer::Seal, due.max(self.last_seal + RESEAL.0));
         }
@@ -68,7 +68,7 @@ impl Replica {
     pub(crate) fn seal_all(&mut self) {
         self.cx.timers.cancel(Timer::Seal);
         self.last_seal = self.cx.now;
-        if let Some(interval) = self.exchanges.thin_seal_interval(&self.membership)
+        if let Some(interval) = self.exchanges.paced_seal_interval(&self.membership)
             && self.log.loose_spans().next().is_some()
         {
             self.batch.note_seal(self.cx.now, interval);
@@ -102,7 +102,7 @@ impl Replica {
         });
         if let Err(fault) = added {
             // The peers count the rest of the batch as sent. A new link starts from what the log really has.
-            let thin = Vec::from_iter(self.exchanges.keys().copied().filter(|&id| self.exchanges.is_thin(id)));
+            let thin = Vec::from_iter(self.exchanges.keys().copied().filter(|&id| self.exchanges.is_paced(id)));
             thin.into_iter().for_each(|id| self.cx.timers.set(Timer::Overflow(id), self.cx.now));
             tracing::warn!("could not add the slices that thin links had brought: {fault}");
         }

@@ -10,7 +10,7 @@ use floodline_fleet::{DistrictId, Role};
 
 use super::{Audience, Districts};
 use crate::Millis;
-use crate::bodies::{BodyStore, Manifest};
+use crate::bodies::{BodyStore, Manifest, Provenance};
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::{COPIES, Holders, Standing};
 use crate::gossip::state::{GossipState, NoticeKey};
@@ -38,6 +38,9 @@ impl Districts {
 
     /// Whether the district in which this device took a bundle cannot be counted on to make it lasting.
     pub fn exports(&self, manifest: &Manifest, now: Millis) -> bool {
+        if self.is_headquarters() {
+            return manifest.provenance == Provenance::Native;
+        }
         self.needs_neighbours(now)
             || self.own().is_none()
             || self.has_moved_with(manifest)

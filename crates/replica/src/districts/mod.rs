@@ -7,6 +7,7 @@ mod completion;
 mod core_tests;
 pub(crate) mod disputes;
 mod exports;
+mod homes;
 #[cfg(test)]
 mod new_map_tests;
 mod origins;
@@ -24,7 +25,7 @@ use std::sync::Arc;
 
 use floodline_custody::notices::audience;
 use floodline_disk::{Disk, Table};
-use floodline_fleet::{CampId, Claims, DistrictId, DistrictMap, Role};
+use floodline_fleet::{CampId, Claims, DistrictId, DistrictMap, Headquarters, Role};
 use floodline_record::DeviceId;
 
 pub(crate) use self::affiliation::Affiliation;
@@ -58,6 +59,7 @@ pub(crate) struct Surroundings<'a> {
 pub(crate) struct Districts {
     me: Claims,
     map: Option<Arc<DistrictMap>>,
+    headquarters: Headquarters,
     learner: Learner,
     /// As of the last review, a district that it serves cannot make writes lasting by itself.
     is_short: bool,
@@ -91,8 +93,9 @@ impl Districts {
 
 impl Districts {
     /// The last run cannot have gone on beyond `stopped_by`.
-    pub fn open(disk: &dyn Disk, me: &Claims, map: Option<Arc<DistrictMap>>, stopped_by: Millis) -> Self {
-        let mut districts = Self { me: me.clone(), map, learner: Learner::default(), is_short: false };
+    pub fn open(disk: &dyn Disk, me: &Claims, membership: &Membership, stopped_by: Millis) -> Self {
+        let (map, headquarters) = (membership.map.clone(), membership.headquarters().clone());
+        let mut districts = Self { me: me.clone(), map, headquarters, learner: Learner::default(), is_short: false };
         if districts.is_divided() {
             districts.learner = disk.load(Table::State, LEARNER).unwrap_or_default();
             districts.start_from_map(stopped_by);
@@ -101,8 +104,8 @@ impl Districts {
     }
 
     /// Takes a later map, which has been verified.
-    pub fn adopt(&mut self, cx: &mut Context, map: Option<Arc<DistrictMap>>) {
-        self.map = map;
+    pub fn adopt(&mut self, cx: &mut Context, membership: &Membership) {
+        (self.map, self.headquarters) = (membership.map.clone(), membership.headquarters().clone());
         if self.is_divided() {
             self.start_from_map(cx.now);
             self.save(&mut *cx.disk);
@@ -120,6 +123,7 @@ impl Districts {
     /// Forgets what has been learnt, if the map now puts this device somewhere else.
     fn start_from_map(&mut self, now: Millis) {
         let mapped = self.map.as_ref().and_then(|map| match map.first_district(&self.me) {
+            _ if self.is_headquarters() => Some(Affiliation::Border(None)),
             Some(district) => Some(Affiliation::In(district)),
             None => map.vehicles.contains_key(&self.me.device).then_some(Affiliation::Border(None)),
         });
@@ -136,7 +140,17 @@ impl Districts {
         self.divided_map().is_some()
     }
 
-    /// `None` for a border carrier, and in a fleet of one district.
+    /// A headquarters has no district of its own. Each peer takes it for a member of the peer's.
+    pub fn is_headquarters(&self) -> bool {
+        self.headquarters.contains(self.me.device)
+    }
+
+    /// Whether either end of the link is a headquarters. Such a link says nothing about roads or districts.
+    pub fn is_via_headquarters(&self, peer: &Peer) -> bool {
+        peer.bond == Bond::Far && (self.is_headquarters() || self.headquarters.contains(peer.device))
+    }
+
+    /// `None` for a border carrier or a headquarters, and in a fleet of one district.
     pub fn own(&self) -> Option<DistrictId> {
         self.affiliation()?.district()
     }
@@ -149,6 +163,9 @@ impl Districts {
     /// Learns from the peer on a link, which may move this device to another district.
     pub fn meet(&mut self, cx: &mut Context, membership: &Membership, link: &Link) {
         let (Some(peer), Some(theirs), true) = (&link.peer, link.affiliation, self.is_divided()) else { return };
+        if self.is_headquarters() || self.is_via_headquarters(peer) {
+            return;
+        }
         let (before, district_before) = (self.learner.clone(), self.own());
         match (peer.bond, theirs) {
             (Bond::Far | Bond::Camp, Affiliation::In(district)) if self.me.role.is_vehicle() => {
@@ -224,6 +241,9 @@ impl Districts {
         let Some(own) = self.affiliation() else { return };
         let mut outdated = Vec::new();
         for (&id, link) in links.iter_mut().filter(|(_, link)| link.peer.is_some()) {
+            if let Some(peer) = link.peer.as_mut().filter(|peer| self.headquarters.contains(peer.device)) {
+                peer.district = own.district();
+            }
             if link.announced.replace(own).map(Affiliation::district) != Some(own.district()) {
                 outdated.push(id);
             }

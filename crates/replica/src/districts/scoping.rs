@@ -43,8 +43,10 @@ impl Districts {
     /// it learns that its disk is old.
     pub fn versions(&self, gossip: &GossipState, peer: Option<&Peer>) -> Versions {
         let mut versions = gossip.versions(false);
-        if self.is_divided() && !self.is_short {
-            let (own, ends) = (self.own(), [Some(self.me.device), peer.map(|peer| peer.device)]);
+        let is_to_one_district = |peer: &&Peer| self.is_headquarters() && !self.headquarters.contains(peer.device);
+        let among = peer.filter(is_to_one_district).map(|peer| peer.district);
+        if self.is_divided() && !self.is_short && (among.is_some() || !self.is_headquarters()) {
+            let (own, ends) = (among.unwrap_or(self.own()), [Some(self.me.device), peer.map(|peer| peer.device)]);
             versions.retain(|&pin, _| ends.contains(&Some(pin.1)) || gossip.reaches(pin, own));
         }
         versions
@@ -57,6 +59,12 @@ impl Districts {
         gossip.reaches(pin, if is_home { self.own() } else { peer.district })
             || pin.1 == peer.device
             || (is_home && self.is_short)
+            || (self.is_headquarters() && self.headquarters.contains(peer.device))
+    }
+
+    /// A headquarters is not one of a record's three shelters, and its asks would load every district's vehicles.
+    fn completes_records(&self) -> bool {
+        self.me.role == Role::Shelter && !self.is_headquarters()
     }
 
     fn border_carriers_if_needed(&self, now: Millis) -> Option<Audience> {
@@ -210,7 +218,7 @@ impl Scoping {
                 self.origins.note(&mut *cx.disk, membership, update.id, origin);
             }
         }
-        if districts.me.role == Role::Shelter {
+        if districts.completes_records() {
             updates.iter().for_each(|update| self.completion.note(cx, log, update));
         }
     }
@@ -224,7 +232,7 @@ impl Scoping {
                 && Millis::hours(age.into()) < exports::ADRIFT_AFTER
                 && membership.first_district(body_range.span.stream.0.device) == districts.own()
         };
-        if districts.me.role == Role::Shelter && body_range.lane != Lane::Remains && !is_usual() {
+        if districts.completes_records() && body_range.lane != Lane::Remains && !is_usual() {
             let mut records = Vec::new();
             log.visit(&*cx.disk, body_range.span, |_, update| {
                 records.extend((update.body.is_some() && Lane::of(update) == body_range.lane).then(|| update.record()));
@@ -242,7 +250,7 @@ impl Scoping {
         log: &IndexedLog,
         (body_store, answers, addenda): (&BodyStore, &Answers, &Addenda),
     ) -> BTreeSet<RecordId> {
-        if districts.me.role == Role::Shelter {
+        if districts.completes_records() {
             let origin = &|body| self.origins.of(membership, body).filter(|_| membership.is_divided());
             let (home, lag) = (districts.own(), addenda.lag(cx.now));
             self.completion.review(cx, Sources { log, body_store, answers, home, origin, lag });

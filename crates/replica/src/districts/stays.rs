@@ -8,7 +8,8 @@ use floodline_fleet::DistrictId;
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use super::Surroundings;
+use super::homes::Homes;
+use super::{Districts, Surroundings};
 use crate::Millis;
 use crate::context::Context;
 use crate::link::Peer;
@@ -39,11 +40,23 @@ pub(crate) struct Stays {
     stays: Vec<Stay>,
     /// Running times, each with the end of the log then. One at most is older than `OLDEST`.
     marks: Vec<(Millis, Offset)>,
+    #[serde(skip)]
+    homes: Homes,
 }
 
 impl Stays {
     pub fn open(disk: &dyn Disk) -> Self {
-        disk.load(Table::State, KEY).unwrap_or_default()
+        Self { homes: Homes::open(disk), ..disk.load(Table::State, KEY).unwrap_or_default() }
+    }
+
+    /// A peer has sent a segment whole.
+    pub fn note_whole(&mut self, disk: &mut dyn Disk, around: Surroundings, peer: Option<&Peer>, span: Span) {
+        if around.districts.is_headquarters() && around.districts.is_divided() {
+            let home = peer.and_then(|peer| peer.district);
+            let home =
+                home.or_else(|| self.homes.of(span)).or_else(|| around.membership.first_district(span.stream.0.device));
+            home.into_iter().for_each(|home| self.homes.note(disk, span, home));
+        }
     }
 
     /// Follows the device's district, and keeps each exchange's scope up to date. It is called in every poll.
@@ -64,7 +77,7 @@ impl Stays {
         }
         self.mark(&mut *cx.disk, log.end(), cx.now);
         for id in Vec::from_iter(exchanges.keys().copied()) {
-            exchanges.set_scope(id, self.scope(districts.me.device, links.peer(id)));
+            exchanges.set_scope(id, self.scope(districts, links.peer(id)));
         }
     }
 
@@ -110,9 +123,13 @@ impl Stays {
         self.marks.iter().rfind(|&&(then, _)| now - then >= age).map_or(0, |&(_, end)| end)
     }
 
-    pub fn scope(&self, me: DeviceId, peer: Option<&Peer>) -> Scope {
+    pub fn scope(&self, districts: &Districts, peer: Option<&Peer>) -> Scope {
         let Some(peer) = peer else { return Scope::default() };
-        Scope { stays: self.stays.clone(), me, peer: peer.district, is_in_camp: peer.bond == Bond::Camp }
+        let (me, is_in_camp) = (districts.me.device, peer.bond == Bond::Camp);
+        if districts.is_headquarters() && districts.headquarters.contains(peer.device) {
+            return Scope::default();
+        }
+        Scope { stays: self.stays.clone(), homes: self.homes.clone(), me, peer: peer.district, is_in_camp }
     }
 }
 
@@ -120,6 +137,7 @@ impl Stays {
 #[derive(Default, PartialEq)]
 pub(crate) struct Scope {
     stays: Vec<Stay>,
+    homes: Homes,
     me: DeviceId,
     peer: Option<DistrictId>,
     is_in_camp: bool,
@@ -132,13 +150,17 @@ impl Scope {
     }
 
     /// The district that keeps the segment at that offset, or without one, a segment that this device has in transit.
-    pub fn home_of(&self, offset: Option<Offset>) -> Option<DistrictId> {
-        stay_at(&self.stays, offset.unwrap_or(Offset::MAX)).flatten()
+    pub fn home_of(&self, logged: Option<(Offset, Span)>) -> Option<DistrictId> {
+        let taken_in = stay_at(&self.stays, logged.map_or(Offset::MAX, |(offset, _)| offset)).flatten();
+        taken_in.or_else(|| self.homes.of(logged?.1))
     }
 
     pub fn sends_whole(&self, offset: Offset, span: Span) -> bool {
         // A hub that has moved may have the only copies of its last segments, and its keepers must hold what it places.
         let is_own = span.stream.0.device == self.me && (self.is_in_camp || !self.is_foreign());
-        is_own || stay_at(&self.stays, offset).is_none_or(|taken_in| taken_in.is_some() && taken_in == self.peer)
+        is_own
+            || stay_at(&self.stays, offset).is_none_or(|taken_in| {
+                taken_in.or_else(|| self.homes.of(span)).is_some_and(|home| Some(home) == self.peer)
+            })
     }
 }

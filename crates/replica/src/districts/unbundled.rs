@@ -29,7 +29,8 @@ pub(crate) struct Unbundled {
 
 /// Whether the item at that offset is not flooding a district that has three shelters.
 fn is_cut_off(districts: &Districts, stays: &Stays, offset: Offset, now: Millis) -> bool {
-    districts.needs_neighbours(now) || districts.own().is_none_or(|own| !stays.was_taken_in(own, offset))
+    let is_abroad = || districts.own().is_none_or(|own| !stays.was_taken_in(own, offset));
+    !districts.is_headquarters() && (districts.needs_neighbours(now) || is_abroad())
 }
 
 impl Unbundled {

@@ -285,7 +285,7 @@ impl Replica {
             self.review_past();
         }
         if pin.0 == Topic::Map {
-            self.districts.adopt(&mut self.cx, self.membership.map.clone());
+            self.districts.adopt(&mut self.cx, &self.membership);
         }
         if pin == MAP {
             for superseded in Vec::from_iter(self.gossip.on(Topic::Map).filter(|it| it.pin != MAP).cloned()) {

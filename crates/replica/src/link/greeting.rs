@@ -21,7 +21,7 @@ use crate::membership::own_revocation::Proof;
 use crate::storage::rows::fingerprint;
 use crate::timers::Timer;
 use crate::version::VersionVector;
-use crate::{LinkId, Replica};
+use crate::{LinkId, Replica, headquarters};
 
 /// One peer cannot use up the links. Its oldest is dropped, since that is the likeliest to be dead.
 const MAX_LINKS_PER_PEER: usize = 3;
@@ -105,7 +105,22 @@ impl Replica {
     }
 
     fn say_hello(&mut self, id: LinkId, bond: Bond) {
-        if matches!(bond, Bond::Far | Bond::Aside | Bond::Thin) {
+        let far_end = self.links.get(&id).and_then(|link| link.certified).map(|(device, _)| device);
+        let mut ends = far_end.into_iter().chain([self.me.device]);
+        let is_via_headquarters = bond == Bond::Far && ends.any(|end| self.membership.is_headquarters(end));
+        if is_via_headquarters {
+            // The link may come and go every few seconds, and each seal is paid for in every pass of the fleet.
+            let interval = headquarters::seal_every(&self.membership);
+            if self.batch.next_seal(interval) > self.cx.now {
+                self.cx.timers.set(Timer::Seal, self.batch.next_seal(interval));
+                self.publish_holdings();
+            } else {
+                if self.log.loose_spans().next().is_some() {
+                    self.batch.note_seal(self.cx.now, interval);
+                }
+                self.prepare_for_contact(bond);
+            }
+        } else if matches!(bond, Bond::Far | Bond::Aside | Bond::Thin) {
             self.prepare_for_contact(bond);
         }
         let dialled = self.links.get(&id).is_some_and(|link| link.address.is_some());
@@ -126,7 +141,10 @@ impl Replica {
             self.send(id, Message::Received(0));
         }
         // A member may become the hub, and have to ask before it has met a vehicle.
-        if self.districts.is_divided() && (bond == Bond::Far || (bond == Bond::Camp && !dialled)) {
+        if self.districts.is_divided()
+            && !is_via_headquarters
+            && (bond == Bond::Far || (bond == Bond::Camp && !dialled))
+        {
             self.send(id, Message::Routes(self.scoping.routes(&self.districts, self.cx.now)));
         }
     }
@@ -240,6 +258,9 @@ impl Replica {
 
     pub(super) fn note_encounter(&mut self, id: LinkId) {
         let Some(Link { peer: Some(peer), address, .. }) = self.links.get(&id) else { return };
+        if self.districts.is_via_headquarters(peer) {
+            return;
+        }
         let is_hub =
             !peer.role.is_vehicle() && (peer.bond == Bond::Far || (peer.bond == Bond::Camp && address.is_some()));
         if let Some(camp) = self.membership.camp_of(peer.device).filter(|_| is_hub) {

@@ -514,6 +514,9 @@ impl Replica {
         let on_their_way = self.exchanges.values().flat_map(|exchange| exchange.loading.expected.values().copied());
         let mut share = relays_answers.then(|| relay_share!(self, on_their_way));
         for (index, offer) in offers.iter().copied().enumerate().filter(|(_, it)| !delivered.contains(&it.load)) {
+            if self.exchanges[&id].is_thrifty && (!is_answer(&offer) || offer.is_unhurried()) {
+                continue;
+            }
             let holders = (&self.gossip, &self.membership, &self.body_store);
             let in_memory =
                 is_on_route && self.memory_relay.wants(&*self.cx.disk, holders, || self.budget(), offer, promised);
@@ -876,6 +879,8 @@ impl Replica {
                 verdict => verdict?,
             };
             let provenance = match offer.urgency {
+                // A headquarters passes a bundle on only within the district that it came from.
+                Urgency::Custody if self.districts.is_headquarters() => Provenance::Charge,
                 // It may have been written on the way in.
                 Urgency::Custody
                     if self.links.is_on_foot(self.me.role, id) || is_from_crew(&self.links, id, body_range) =>

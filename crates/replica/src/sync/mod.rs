@@ -110,6 +110,10 @@ pub(crate) struct Exchange {
     pub bond: Bond,
     /// If the link is thin.
     class: Option<LinkClass>,
+    /// One of its ends is a headquarters.
+    is_via_headquarters: bool,
+    /// The rest of the day's budget is kept for summaries and answers, so no bundle crosses.
+    pub is_thrifty: bool,
     /// An ask has crossed a thin link, where it may have waited behind an offer that was declined for want of it.
     pub has_new_asks: bool,
     /// The peer is a shelter that has asked for every bundle.
@@ -204,6 +208,22 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
+    /// Whether the link stays up while camps write. Vehicles carry the same segments, so it must not make them tiny.
+    pub fn is_paced(&self) -> bool {
+        self.bond == Bond::Thin || self.is_via_headquarters
+    }
+
+    /// Whether what it brings waits for this device's next seal. A headquarters' backlog does not, as a vehicle's does not.
+    fn batches_segments(&self) -> bool {
+        self.bond == Bond::Thin || (self.is_via_headquarters && self.peer_drained)
+    }
+
+    pub fn set_thrifty(&mut self, is_thrifty: bool) {
+        if std::mem::replace(&mut self.is_thrifty, is_thrifty) != is_thrifty {
+            self.loading.start_afresh();
+        }
+    }
+
     pub fn is_paused(&self) -> bool {
         self.paused.is_some()
     }
@@ -381,10 +401,12 @@ impl Replica {
         let exchange = Exchange {
             bond,
             class: self.links.class(id),
+            is_via_headquarters: self.links.peer(id).is_some_and(|peer| self.districts.is_via_headquarters(peer)),
+            is_thrifty: false,
             has_new_asks: false,
             wants_everything: false,
             shared,
-            scope: self.stays.scope(self.me.device, self.links.peer(id)),
+            scope: self.stays.scope(&self.districts, self.links.peer(id)),
             joined: false,
             confirmed: VersionVector::default(),
             has_holes: false,
@@ -453,7 +475,7 @@ impl Replica {
         let omitted = follow.as_mut().and_then(|follow| self.log.abridge(follow.vector.as_mut()?, self.cx.wall));
         let answers = self.list_answers(id);
         let overdue = self.exchanges[&id].overdue;
-        let wants_everything = self.holds_everything && bond != Bond::Thin;
+        let wants_everything = (self.holds_everything || self.districts.is_headquarters()) && bond != Bond::Thin;
         self.send(
             id,
             SyncMessage::Join {

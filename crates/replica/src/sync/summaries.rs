@@ -8,7 +8,7 @@ use floodline_fleet::Role;
 
 use crate::camp::sealing::LEAN_SEAL;
 use crate::custody::COPIES;
-use crate::districts::Scope;
+use crate::districts::{Scope, Surroundings};
 use crate::hub::Hub;
 use crate::link::Peer;
 use crate::link::fault::Fault;
@@ -166,7 +166,7 @@ impl Exchange {
         logged: Option<(Offset, Span)>,
         stored: Vec<u8>,
     ) -> Vec<u8> {
-        let home = self.scope.home_of(logged.map(|(offset, _)| offset));
+        let home = self.scope.home_of(logged);
         if self.sends_whole(logged) { stored } else { voucher.send(peer.device, home, stored) }
     }
 
@@ -291,7 +291,7 @@ impl Replica {
             _ => (exchange.bond == Bond::Camp || self.last_segment.waited(&self.cx) >= SKIP_AFTER).then_some(u64::MAX),
         };
         // A delta is restored against the log, which lacks the segments that are in the batch.
-        let takes_deltas = exchange.failed_deltas < MAX_FAILED_DELTAS && exchange.bond != Bond::Thin;
+        let takes_deltas = exchange.failed_deltas < MAX_FAILED_DELTAS && !exchange.is_paced();
         let deltas_except = self.log.deltas.accepted_except().filter(|_| takes_deltas);
         exchange.following = Some(Following {
             told: vector.clone(),
@@ -467,10 +467,11 @@ impl Replica {
     pub(super) fn confirm(&mut self, id: LinkId) {
         let Some(exchange) = self.exchanges.get_mut(&id) else { return };
         let is_hub = exchange.bond == Bond::Camp && self.links.upstream != Some(id);
+        let is_paced = exchange.is_paced();
         let is_due = |it: &&mut Following| it.version != self.log.version() && !(is_hub && it.told.covers(&it.brought));
         if let Some(following) = exchange.following.as_mut().filter(is_due) {
             let mut grown = self.log.vector().beyond(&following.told);
-            if exchange.bond == Bond::Thin {
+            if is_paced {
                 // A message for each of the camp's writes would cost more than their summaries.
                 grown.retain(|stream, n| !self.log.is_loose(Position { stream, n }));
             }
@@ -585,8 +586,12 @@ impl Replica {
             let is_needless = segment.is_core() && self.log.has_summaries(segment.span);
             return Ok(!is_needless && !self.has_no_use_for(segment.span) && self.keep_again(segment, bytes));
         }
+        if !segment.is_core() {
+            let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
+            self.stays.note_whole(&mut *self.cx.disk, around, self.links.peer(id), segment.span);
+        }
         if let Some(interval) =
-            self.exchanges.thin_seal_interval(&self.membership).filter(|_| self.exchanges.is_thin(id))
+            self.exchanges.paced_seal_interval(&self.membership).filter(|_| self.exchanges[&id].batches_segments())
         {
             let Segment { span, needs, .. } = segment;
             self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;

@@ -8,7 +8,7 @@ use std::ops::{Deref, DerefMut};
 use super::Exchange;
 use crate::link::message::Bond;
 use crate::membership::Membership;
-use crate::{LinkId, Millis};
+use crate::{LinkId, Millis, headquarters};
 
 #[derive(Default)]
 pub(crate) struct Exchanges(BTreeMap<LinkId, Exchange>);
@@ -36,8 +36,14 @@ impl Exchanges {
         self.get(&id).is_some_and(|exchange| exchange.bond == Bond::Thin)
     }
 
-    /// How often the slowest of the thin links, if there are any, can afford a seal.
-    pub fn thin_seal_interval(&self, membership: &Membership) -> Option<Millis> {
-        self.values().filter_map(|it| it.class).map(|class| class.seal_every(membership.shelter_sites().len())).max()
+    pub fn is_paced(&self, id: LinkId) -> bool {
+        self.get(&id).is_some_and(Exchange::is_paced)
+    }
+
+    /// How often this device may seal for the sake of its paced links, if it has any. The slowest of them decides.
+    pub fn paced_seal_interval(&self, membership: &Membership) -> Option<Millis> {
+        let thin = self.values().filter_map(|it| it.class).map(|it| it.seal_every(membership.shelter_sites().len()));
+        thin.max()
+            .or_else(|| self.values().any(|it| it.is_via_headquarters).then(|| headquarters::seal_every(membership)))
     }
 }

@@ -1,12 +1,9 @@
 # A headquarters
 
-[The patch](headquarters.patch) applies on top of [that of cores](cores.md), on which it is built. It was not adopted, because cores were not, it misses its target, and its test `half_of_a_budget_is_kept_for_names_and_a_restart_does_not_renew_it` fails.
-With both patches, `known_bugs_fail_as_stated` and district world 51 also failed, and were not traced.
-
 ## The problem
 
 On `fork --linked 33`, a third of the shelters reach one server twice a day, which halves the physical limit. With editions, Floodline gained nothing from those links, since news left a district only through its publishers.
-Cores let news leave by any link, but the server was still an ordinary shelter of one district:
+[Cores](cores.md) let news leave by any link, but the server was still an ordinary shelter of one district:
 
 - Each linked hub sealed every minute, and each segment that came down cut its own next segment short. Vehicles then carried these fragments to the whole province.
 - Phones joined it as their hub, so a camp with no laptop lost its hub whenever the link failed.
@@ -22,7 +19,7 @@ Cores let news leave by any link, but the server was still an ordinary shelter o
 | Each peer takes it for a member of the peer's district | It gets whole segments, receipts and asks by the existing rules. As a border carrier it would get only cores, and would export every text to every district |
 | It remembers the district of each hub's segments | They go back there whole, and elsewhere as cores. A stay for each segment would grow without bound |
 | Its copy does not count towards *lasting* | One loss would set back every write, and a fleet of two shelters would wait for a link |
-| Seals are paced, and arrivals wait for the next seal | This is the mechanism of thin links, with another interval. It rules out deltas on these links |
+| Seals are paced, and arrivals wait for the next seal | This is the mechanism of [thin links](thin-links.md), with another interval. It rules out deltas on these links |
 
 ## What each change gains
 

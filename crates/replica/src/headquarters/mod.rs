@@ -1,0 +1,77 @@
+//! What a device needs in order to use a headquarters: where to look for one, and how much it may spend on the way there.
+//!
+//! A headquarters is a shelter that the district map lists with its addresses. A link to it is an ordinary contact between
+//! two hubs. `districts` makes it a member of each peer's district, and `Membership::lasting_site` keeps *lasting*
+//! independent of it. See docs/headquarters.md.
+
+mod meter;
+#[cfg(test)]
+mod tests;
+
+use floodline_disk::Disk;
+use floodline_record::DeviceId;
+
+use self::meter::Meter;
+use crate::camp::discovery::Hearing;
+use crate::camp::election;
+use crate::context::Context;
+use crate::link::{Link, Links};
+use crate::membership::Membership;
+use crate::sync::Exchanges;
+use crate::{Action, LinkId, Millis};
+
+/// Each seal adds a segment that vehicles then carry to every shelter. So the pause between seals is this much for each
+/// shelter that could seal, times each that the segment must reach.
+const SEAL_PAUSE_PER_PAIR: Millis = Millis::seconds(2);
+const LONGEST_SEAL_PAUSE: Millis = Millis::minutes(30);
+
+/// How often a hub that is linked to a headquarters may seal, once it has used up its burst.
+pub(crate) fn seal_every(membership: &Membership) -> Millis {
+    Millis(SEAL_PAUSE_PER_PAIR.0 * (membership.shelter_sites().len().max(3) as u64).pow(2)).min(LONGEST_SEAL_PAUSE)
+}
+
+pub(crate) struct Dialling {
+    /// The addresses that the host was last given.
+    addresses: Vec<String>,
+    meter: Option<Meter>,
+}
+
+impl Dialling {
+    pub fn open(disk: &dyn Disk, daily_budget: Option<u64>) -> Self {
+        Self { addresses: Vec::new(), meter: daily_budget.map(|budget| Meter::open(disk, budget)) }
+    }
+
+    /// Charges the links to any headquarters, and tells the host where to look. Returns the links that must be closed, because
+    /// the budget is spent. It is called in every poll.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        (me, membership): (DeviceId, &Membership),
+        hearing: &mut Hearing,
+        links: &Links,
+        exchanges: &mut Exchanges,
+    ) -> Vec<LinkId> {
+        let mut metered = Vec::new();
+        if let Some(meter) = self.meter.as_mut().filter(|_| !membership.headquarters().is_empty()) {
+            let is_metered = |link: &Link| link.certified.is_some_and(|(device, _)| membership.is_headquarters(device));
+            metered.extend(links.iter().filter(|(_, it)| is_metered(it)).map(|(&id, it)| (id, it.sent + it.received)));
+            meter.charge(cx, &metered);
+            for (id, _) in &metered {
+                exchanges.get_mut(id).into_iter().for_each(|it| it.set_thrifty(meter.is_half_spent()));
+            }
+        }
+        let is_spent = self.meter.as_ref().is_some_and(Meter::is_spent);
+        if std::mem::replace(&mut hearing.ignores_headquarters, is_spent) != is_spent {
+            election::reconsider(cx);
+        }
+        let addresses = || {
+            let others = membership.headquarters().iter().filter(|&(it, _)| it != me && !membership.is_revoked(it));
+            others.filter(|_| !is_spent).flat_map(|(_, addresses)| addresses)
+        };
+        if !addresses().eq(&self.addresses) {
+            self.addresses = addresses().cloned().collect();
+            cx.actions.push(Action::Headquarters(self.addresses.clone()));
+        }
+        metered.into_iter().filter(|_| is_spent).map(|(id, _)| id).collect()
+    }
+}
