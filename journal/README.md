@@ -7,6 +7,7 @@ Entries use the words and the file names of their time. The code now says *segme
 
 - [A handheld's memory, and how far back it remembers names](a-handhelds-memory.md)
 - [A hub's health](a-hubs-health.md)
+- [Notes on other districts' records](addenda.md)
 - [The baseline](baseline.md)
 - [What an idle handheld hears](battery.md)
 - [Slices behind a lost place](blocked-slices.md)
@@ -17,6 +18,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Changes to the fault tests, reviewed](checker-reviews.md)
 - [Checking the promises](checking-the-promises.md)
 - [Comparing names part by part](comparing-names.md)
+- [Cores replace editions](cores.md)
 - [What the fixes between `0d8df1a` and `d0c3401` cost](costs-of-the-first-fixes.md)
 - [CPU in a valley and in a storm](cpu-in-a-storm.md)
 - [Custody, and who may let go](custody-and-eviction.md)
@@ -41,6 +43,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Draining a camp that has filled](full-camps.md)
 - [What belongs on a full pass](full-passes.md)
 - [Harsh worlds](harsh-worlds.md)
+- [A headquarters](headquarters.md)
 - [Hostile worlds of several districts](hostile-districts.md)
 - [What a handheld holds](hubs-keepers-and-pockets.md)
 - [Imports that do not guess](imports-that-do-not-guess.md)

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-933 are fixed and 53 are open. A fix has been tried for 31 of the open ones, which are marked "tried" or "partly fixed".
+935 are fixed and 48 are open. A fix has been tried for 29 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -29,27 +29,22 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A keeper that has pledged much of its disk refuses its own writes](keeper-has-no-room-for-its-own.md)
 - [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
 - [A sighting's mark waits for a subject that its writer never showed](mark-waits-for-a-subject-that-was-never-shown.md)
-- [Marks hide strangers with like names](marks-hide-strangers-with-like-names.md)
 - [A device that joins at one camp and is set up at another labels its places with the first](moved-handheld-labels-places-with-its-first-camp.md) (partly fixed)
 - [News stopped at a full phone where two routes meet](news-stops-at-a-full-phone-on-a-border.md) (partly fixed)
 - [A device answers nothing while it tries again at a repair that had no room](no-answers-during-a-repair-try.md)
-- [No ruling undoes what a publisher and its witness have forged](no-ruling-undoes-a-forged-edition.md)
+- [No ruling undoes what a publisher and its witness have forged](no-ruling-undoes-a-forged-edition.md) (partly fixed)
 - [One record that needs advice holds up all of a phone's others](one-record-that-needs-advice-holds-up-a-phone.md)
-- [A stolen shelter can revoke every device](one-shelter-can-revoke-the-fleet.md)
-- [A stranger with twenty addresses fills the tray](one-stranger-fills-the-tray.md) (tried)
 - [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md) (tried)
 - [Phones had not left a hung hub after 45 seconds](phones-stay-with-a-hung-hub.md) (not reproduced)
 - [A posted phone's write is placed and published again](posted-phones-write-is-placed-twice.md)
-- [A stolen publisher alone can hide an edition](publisher-alone-hides-an-edition.md) (partly fixed)
 - [A record took over 99 hours to be whole at three shelters](record-is-days-late-to-three-shelters.md) (not reproduced)
 - [A relay keeps a forger's text](relay-keeps-a-false-text.md) (partly fixed)
 - [A repaired device refuses an edit that sets an age](repaired-device-refuses-an-age.md) (tried)
 - [A repaired device withholds every earlier record for one lost update](repaired-device-withholds-every-record.md) (tried)
 - [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md) (tried)
 - [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
-- [A stream of editions can be used again after two lost disks](stream-is-used-again-after-two-lost-disks.md) (tried)
 - [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
-- [Where roads miss the publishers, many texts stay in their camp](texts-stay-put-in-an-untidy-province.md) (tried)
+- [Asks for notes from afar kept texts in their camps](texts-stay-put-in-an-untidy-province.md) (partly fixed)
 - [A title in a list of one or two columns becomes a person](title-in-a-narrow-list.md) (partly fixed)
 - [An edit that a phone never showed can make a record that it just read unavailable](unshown-edit-ends-a-recent-lease.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
@@ -63,7 +58,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 
 - [A handheld that has shown an update which no log has differs from the shelters](handheld-keeps-what-no-log-has.md)
 - [A write is called lasting without a shelter that nobody has heard of](lasting-before-a-late-shelter-is-heard-of.md)
+- [Marks hide strangers with like names](marks-hide-strangers-with-like-names.md)
 - [A kiosk on an older copy of its disk shows people who were marked since](older-disk-vouches-for-its-marks.md)
+- [A stolen shelter can revoke every device](one-shelter-can-revoke-the-fleet.md)
+- [A stranger with twenty addresses fills the tray](one-stranger-fills-the-tray.md)
 - [A device that has lost its disk goes back if no peer in range remembers what it showed](past-that-no-peer-in-range-remembers.md)
 - [After damage that erases its history, a device shows a new session less than its past](truncated-shelter-shows-older-than-its-past.md)
 - [An upgrade turns command-line edits that were made in turn into disputes](upgrade-disputes-ordered-edits.md)
@@ -595,6 +593,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A posted phone's status did not name the news that it waited for](posted-phone-is-not-told-what-it-awaits.md)
 - [A phone in a new district cannot give out its own text](posted-writer-cannot-give-its-text.md)
 - ["Do not disclose" lapsed with no attacker](protection-is-narrower-than-matching.md)
+- [A stolen publisher alone can hide an edition](publisher-alone-hides-an-edition.md)
 - [About a hundred quick restarts ended a wiped phone's day of "catching up" in seconds](quick-restarts-end-the-wait-for-own-text.md)
 - [A repair took read errors for damage](reads-fail-during-a-repair.md)
 - [A device called a record unavailable just after it had read it](record-just-read-becomes-unavailable.md)
@@ -845,6 +844,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A new guest was taken for a stranger whose row had the same digest](strangers-share-a-row-digest.md)
 - [Three small holes were open to strangers](strangers-small-holes.md)
 - [A stray phone made a silent camp's news look fresh](stray-phone-freshens-a-silent-camp.md)
+- [A stream of editions can be used again after two lost disks](stream-is-used-again-after-two-lost-disks.md)
 - [A guest who was struck through was checked in](struck-out-guest-is-checked-in.md)
 - [One stuck interface stopped the beacons on all of them](stuck-interface-silences-the-laptop.md)
 - [A submission that was sent twice made two reports](submission-sent-twice-doubles.md)
