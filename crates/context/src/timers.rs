@@ -47,8 +47,6 @@ pub enum Timer {
     Parked,
     /// Fold a few more updates into the index.
     Fold,
-    /// Learn another segment again, so that the later ones of its stream can cross as deltas.
-    RelearnDeltas,
     /// Salvaged rows may fit in now.
     Reclaim,
     /// Take a few more settled writes out of the outbox.

@@ -4,8 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, TryRecvError, sync_channel};
 
-use crate::version::Span;
-
 /// Coding a segment with fewer updates takes under 4 ms, which is not worth another turn and its sync.
 const FEWEST_UPDATES: u32 = 512;
 
@@ -37,13 +35,13 @@ impl Workers {
         self.0.as_ref().is_some_and(|threads| threads.is_awaited.swap(false, Ordering::Relaxed))
     }
 
-    /// Whether work on that segment goes to another thread.
-    pub fn take_on(&self, segment: Span) -> bool {
-        self.0.is_some() && segment.last.saturating_sub(segment.first) >= FEWEST_UPDATES
+    /// Whether work on so many updates goes to another thread.
+    pub fn take_on(&self, updates: u32) -> bool {
+        self.0.is_some() && updates >= FEWEST_UPDATES
     }
 
-    pub fn start<T: Send + 'static>(&self, segment: Span, work: impl FnOnce() -> T + Send + 'static) -> Job<T> {
-        let Some(threads) = self.0.as_ref().filter(|_| self.take_on(segment)) else { return Job::Done(work()) };
+    pub fn start<T: Send + 'static>(&self, updates: u32, work: impl FnOnce() -> T + Send + 'static) -> Job<T> {
+        let Some(threads) = self.0.as_ref().filter(|_| self.take_on(updates)) else { return Job::Done(work()) };
         let (sender, result) = sync_channel(1);
         (threads.spawn)(Box::new(move || _ = sender.send(work())));
         Job::Running(result, self.clone())

@@ -47,7 +47,7 @@ pub use self::cores::may_vouch;
 pub use self::cuts::Cuts;
 pub use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
 use self::dates::{Written, date_of, next_date};
-pub use self::deltas::{Deltas, delta_header};
+pub use self::deltas::{Coded, DeltaReceiver, DeltaSender};
 pub use self::entry::{Chain, Entry, Handed, PreviousHash, Proof, StreamProof, Write};
 pub use self::floor::Base;
 pub use self::form::Form;
@@ -172,8 +172,6 @@ pub struct Log {
     pub handheld: Option<DeviceId>,
     /// Another replica in the process may have opened the same segment.
     pub checks: Checks,
-    /// The shorter forms in which its segments can cross a link.
-    pub deltas: Deltas,
     /// Records that have had an update which may or may not have been a repeat, since `take_doubted`.
     doubted: BTreeSet<RecordId>,
     /// Records to which an edit came before the create.
@@ -346,7 +344,6 @@ impl Log {
         if segment.cut.is_empty() {
             self.outline(disk, offset, segment.updates.iter().map(Arc::as_ref));
         }
-        self.deltas.note(&self.checks, segment.span, bytes, segment.updates.iter().map(Arc::as_ref));
         Ok(new)
     }
 
@@ -486,7 +483,6 @@ impl Log {
         item_row.item = Item { sealed: true, bytes: bytes.len() as u32, ..item_row.item };
         disk.put(Table::Segments, &offsets[0].to_be_bytes(), bytes);
         self.outline(disk, offsets[0], entries.iter().map(|entry| &entry.write.update));
-        self.deltas.note(&self.checks, item_row.item.span, bytes, entries.iter().map(|entry| &entry.write.update));
         disk.save(Table::Items, &offsets[0].to_be_bytes(), &item_row);
         self.by_end.insert(Position { stream: item_row.item.span.stream, n: item_row.item.span.last }, offsets[0]);
         self.items.insert(offsets[0], item_row.item);

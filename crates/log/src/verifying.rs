@@ -85,7 +85,10 @@ impl Verifying {
         }
         match updates {
             Some(updates) => Job::Done(Self::of_updates(updates, sealed)),
-            None => workers.start(sealed.span, move || Self::of_updates(unpack(&sealed.packed)?, sealed)),
+            None => {
+                let count = sealed.span.last.saturating_sub(sealed.span.first);
+                workers.start(count, move || Self::of_updates(unpack(&sealed.packed)?, sealed))
+            }
         }
     }
 

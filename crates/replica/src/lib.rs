@@ -403,7 +403,6 @@ impl Replica {
         self.districts.review_scoping_soon(&mut self.cx);
         self.announce_self();
         self.fold_soon();
-        self.log.relearn_deltas_soon(&mut self.cx);
         if self.me.role.is_vehicle() {
             self.attach(Some(LOCAL));
             self.took_office();
@@ -544,7 +543,6 @@ impl Replica {
             signer!(self).give_receipts(&mut self.cx, &mut self.links, &self.exchanges, grown);
             self.send_evidence();
             self.release_held_back();
-            self.log.follow_map(&mut self.cx, &self.membership);
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
             if !self.is_read_only {
                 self.stays.advance(&mut self.cx, around, &self.links, &mut self.exchanges);
@@ -634,7 +632,6 @@ impl Replica {
                 }
             }
             Timer::Lag => self.review_past(),
-            Timer::RelearnDeltas => self.log.relearn_deltas(&mut self.cx),
             Timer::HealthCheck => self.health_check(),
             Timer::PresenceCheck => self.end_presence_check(),
             Timer::Copies => self.review_copies(),

@@ -1,253 +1,256 @@
-//! A *delta* is a segment or a core that is coded against the earlier ones of its stream, in about a third fewer bytes.
+//! A *delta* is a segment or a core that is coded against those that crossed the same link before it, whatever their streams.
 //!
-//! It exists only on a link. The receiver turns it back into the stored bytes, which decode alone, and verifies those as
-//! usual. Nothing here is stored or trusted, and a device that cannot restore a delta asks for the segment whole.
-//! See journal/edition-coding.md.
+//! Both ends of a link build the same model from what crosses it, and forget that model when the link ends. So the busier a
+//! contact is, the fewer bytes each update takes, and nothing has to be stored, spread or trusted. The receiver turns a delta
+//! back into a segment that decodes alone, and verifies that as usual. See journal/priming-the-coder.md.
 
-mod codec;
-mod skeleton;
 #[cfg(test)]
 mod tests;
-mod window;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use floodline_context::Checks;
-use floodline_context::rows::decode;
-use floodline_context::version::{Position, Span, Stream, VersionVector};
+use floodline_context::rows::{decode, encode};
+use floodline_context::version::Span;
 use floodline_context::workers::{Job, Workers};
-use floodline_disk::{Disk, Table};
-use floodline_fleet::Role;
-use floodline_record::Update;
+use floodline_record::{Coder, Digests, Update, Writer, unpack};
+use serde::{Deserialize, Serialize};
 
-use self::codec::{Delta, Restored};
-use self::window::{Form, Prepared, Window};
-use super::{Log, Offset};
+use crate::segment::Runs;
+use crate::signed_past::WriterSignature;
+use crate::{Form, PreviousHash, Proof, Sealed, Segment};
 
-/// A stream's model starts afresh with the segment that holds each multiple of this many places. That is five days of a
-/// district of 100 camps, and the most of one stream that a restart must code again.
-const WINDOW_PLACES: u32 = 1 << 18;
-/// The most memory for models and deltas. Twenty districts of a hundred camps need about 300 MB.
-const MAX_BYTES: u64 = 384 << 20;
-/// After a restart, streams that have been silent for this long are not worth learning again.
-const SILENT_FOR_S: i64 = 5 * 86_400;
-/// The most streams that a device asks to be sent whole, so that the list stays small on the air.
-const MAX_REFUSED: usize = 32;
+/// A delta that is cut short is wasted, since no other link has its model. So a segment larger than this goes as a delta only
+/// once the link has carried twice its size, and has thus shown that it lasts.
+const SMALL_SEGMENT_BYTES: usize = 16 << 10;
+/// About what the model takes to remember the end of one writer's chain.
+const TIE_BYTES: usize = 40;
 
+#[derive(Serialize, Deserialize)]
+struct Delta {
+    /// The model starts afresh, from the last segment that crossed the link in its stored form.
+    restarts: bool,
+    /// The runs that start where their writers' last runs on this link ended, by their numbers.
+    tied: Vec<(u32, WriterSignature)>,
+    /// The segment without those runs, and with its updates coded by the model.
+    sealed: Sealed,
+}
+
+/// What the segments on one direction of a link have taught.
 #[derive(Default)]
-pub struct Deltas {
-    /// Zero on a device that uses no deltas.
-    budget: usize,
-    /// The fleet has several districts, so the models learn only what a segment and its core have in common.
-    of_skeletons: bool,
-    bytes: usize,
-    /// By the position at which the model starts, each with the value of `additions` when it last grew.
-    windows: BTreeMap<Position, (u64, Window)>,
-    additions: u64,
-    /// The streams of which a delta could not be restored, the latest last.
-    refused: VecDeque<Stream>,
-    /// The offset from which the log is still to be learnt after a restart.
-    unlearnt: Option<Offset>,
-    /// The segment before that, while it is being learnt.
-    relearning: Option<Job<Conversion>>,
+struct Model {
+    coder: Coder,
+    /// The head of each writer's hash chain.
+    ties: BTreeMap<Writer, PreviousHash>,
 }
 
-/// A segment on its way from one form to the other.
-pub struct Conversion {
-    span: Span,
-    bytes: Vec<u8>,
-    is_delta: bool,
-    /// Missing unless another thread has done the work.
-    prepared: Option<Prepared>,
+/// One end's state. A link that carries a single segment never builds a model.
+#[derive(Default)]
+struct End {
+    model: Option<Model>,
+    /// The last segment that crossed in its stored form and from its first byte.
+    primer: Option<Vec<u8>>,
 }
 
-impl Conversion {
-    fn form<'a>(&'a self, updates: Option<&'a [&'a Update]>) -> Form<'a> {
-        if self.is_delta { Form::Delta(&self.bytes) } else { Form::Stored(&self.bytes, updates) }
+/// It is shared with the worker that is coding a segment. A link codes one segment at a time, so nothing waits for the lock.
+#[derive(Clone, Default)]
+struct SharedEnd(Arc<Mutex<End>>);
+
+/// The sending end of a link.
+#[derive(Default)]
+pub struct DeltaSender {
+    end: SharedEnd,
+    /// The most memory that both ends will give the model. Zero if either takes no deltas.
+    pub model_bytes: usize,
+    /// The stored size of the segments so far.
+    carried: usize,
+    /// How many updates have been coded since a worker last did it.
+    coded_here: u32,
+}
+
+/// The receiving end of a link. It must be given every segment and delta that comes, even one of no use.
+pub struct DeltaReceiver {
+    end: SharedEnd,
+    model_bytes: usize,
+}
+
+/// A segment in the form in which it crosses a link.
+pub enum Coded {
+    Stored(Vec<u8>),
+    Delta(Vec<u8>),
+}
+
+/// A segment's stored bytes, which are not verified yet.
+pub struct Restored {
+    pub bytes: Vec<u8>,
+    /// What those bytes decode to, if that is known already.
+    pub updates: Option<Vec<Update>>,
+}
+
+impl SharedEnd {
+    fn lock(&self) -> MutexGuard<'_, End> {
+        self.0.lock().expect("a worker has panicked")
     }
 }
 
-/// The position at which the model of the segment that ends at `end` starts.
-fn window_of(end: Position) -> Position {
-    Position { n: end.n.saturating_sub(1) / WINDOW_PLACES * WINDOW_PLACES + 1, ..end }
-}
-
-/// The span and dependencies that a delta claims.
-pub fn delta_header(delta: &[u8]) -> Option<(Span, VersionVector)> {
-    decode(delta).map(|Delta { sealed, .. }| (sealed.span, sealed.needs))
-}
-
-impl Deltas {
-    /// A handheld has no memory for the models, so it sends and takes whole segments.
-    pub fn new(role: Role, disk_capacity: u64, has_log: bool) -> Self {
-        let budget = if role == Role::Handheld { 0 } else { MAX_BYTES.min(disk_capacity / 2) as usize };
-        Self { budget, unlearnt: (budget > 0 && has_log).then_some(0), ..Self::default() }
-    }
-
-    /// The fleet has several districts from now on. Returns whether that is news, in which case the log is learnt again.
-    pub fn expect_cores(&mut self, has_log: bool) -> bool {
-        let is_news = !self.of_skeletons;
-        if is_news {
-            std::mem::take(&mut self.windows).into_values().for_each(|(_, window)| window.discard());
-            let unlearnt = (self.budget > 0 && has_log).then_some(0);
-            *self = Self { budget: self.budget, of_skeletons: true, unlearnt, ..Self::default() };
+impl DeltaSender {
+    /// Codes a stored segment, all of which will be sent next. With `must_be_resumable` it stays as it is.
+    pub fn code(
+        &mut self,
+        (checks, workers): (&Checks, &Workers),
+        span: Span,
+        stored: Vec<u8>,
+        must_be_resumable: bool,
+    ) -> Job<Coded> {
+        let is_small = stored.len() <= SMALL_SEGMENT_BYTES.max(self.carried / 2);
+        self.carried += stored.len();
+        if self.model_bytes == 0 {
+            *self.end.lock() = End::default();
+            return Job::Done(Coded::Stored(stored));
+        } else if must_be_resumable || !is_small {
+            return Job::Done(self.end.lock().send_stored(stored));
         }
-        is_news
-    }
-
-    pub fn is_learning(&self) -> bool {
-        self.unlearnt.is_some()
-    }
-
-    /// The streams that must be sent whole, or nothing if all must.
-    pub fn accepted_except(&self) -> Option<Vec<Stream>> {
-        (self.budget > 0 && !self.is_learning()).then(|| self.refused.iter().copied().collect())
-    }
-
-    /// The delta of the `segment` that has this span.
-    pub fn get(&self, checks: &Checks, span: Span, segment: &[u8]) -> Option<Vec<u8>> {
-        let delta = self.noted(span).filter(|delta| !delta.is_empty())?;
-        if self.of_skeletons { skeleton::dress_delta(checks, delta, segment) } else { Some(delta.to_vec()) }
-    }
-
-    fn noted(&self, span: Span) -> Option<&[u8]> {
-        self.windows.get(&window_of(span.end()))?.1.delta(span)
-    }
-
-    /// Learns from a segment that has entered the log.
-    pub fn note<'a>(&mut self, checks: &Checks, span: Span, segment: &[u8], updates: impl Iterator<Item = &'a Update>) {
-        if self.budget > 0 && self.noted(span).is_none() {
-            self.add(checks, span, Form::Stored(segment, Some(&Vec::from_iter(updates))), None);
-        }
-    }
-
-    /// As `note`, up to `finish`. Nothing if the segment has been learnt already.
-    pub fn begin_learning(
-        &self,
-        checks: &Checks,
-        workers: &Workers,
-        span: Span,
-        segment: &[u8],
-        updates: Option<&[Arc<Update>]>,
-    ) -> Option<Job<Conversion>> {
-        self.noted(span).is_none().then(|| self.begin(checks, workers, span, Form::Stored(segment, None), updates))
-    }
-
-    /// Starts on a peer's delta, unless its stream is refused.
-    pub fn begin_restoring(
-        &self,
-        checks: &Checks,
-        workers: &Workers,
-        span: Span,
-        delta: &[u8],
-    ) -> Option<Job<Conversion>> {
-        (!self.refused.contains(&span.stream)).then(|| self.begin(checks, workers, span, Form::Delta(delta), None))
-    }
-
-    fn begin(
-        &self,
-        checks: &Checks,
-        workers: &Workers,
-        span: Span,
-        form: Form,
-        updates: Option<&[Arc<Update>]>,
-    ) -> Job<Conversion> {
-        let (Form::Stored(bytes, _) | Form::Delta(bytes)) = form;
-        let conversion =
-            Conversion { span, bytes: bytes.to_vec(), is_delta: matches!(form, Form::Delta(_)), prepared: None };
-        let Some(kept) = self.steps_before(span).filter(|_| workers.take_on(span)) else {
-            return Job::Done(conversion);
-        };
-        let (checks, updates, empty) = (checks.clone(), updates.map(<[_]>::to_vec), Window::new(self.of_skeletons));
-        let prepare = self.windows.get(&window_of(span.end())).map_or(&empty, |(_, window)| window).prepare(kept);
-        workers.start(span, move || {
-            let updates = updates.as_ref().map(|updates| Vec::from_iter(updates.iter().map(Arc::as_ref)));
-            Conversion { prepared: Some(prepare(&checks, span, conversion.form(updates.as_deref()))), ..conversion }
+        // A run of small segments would keep clients waiting as long as one large one does.
+        let updates = self.coded_here.saturating_add(span.last.saturating_sub(span.first)).saturating_add(1);
+        self.coded_here = if workers.take_on(updates) { 0 } else { updates };
+        let (end, checks, model_bytes) = (self.end.clone(), checks.clone(), self.model_bytes);
+        workers.start(updates, move || {
+            let mut end = end.lock();
+            end.compress(&checks, &stored, model_bytes).map_or_else(|| end.send_stored(stored), Coded::Delta)
         })
     }
+}
 
-    /// Returns the stored bytes of a peer's delta. If they cannot be made, the stream is refused until its model works again.
-    pub fn finish(&mut self, checks: &Checks, mut conversion: Conversion) -> Option<Restored> {
-        let (span, prepared) = (conversion.span, conversion.prepared.take());
-        if !conversion.is_delta && self.noted(span).is_some() {
-            return Some(Restored { bytes: conversion.bytes, updates: None });
-        }
-        let segment = self.add(checks, span, conversion.form(None), prepared);
-        if segment.is_none() && conversion.is_delta {
-            if self.refused.len() == MAX_REFUSED {
-                self.refused.pop_front();
-            }
-            self.refused.push_back(span.stream);
-        }
-        segment
+impl DeltaReceiver {
+    /// It takes no deltas if `model_bytes` is zero.
+    pub fn new(model_bytes: usize) -> Self {
+        Self { end: SharedEnd::default(), model_bytes }
     }
 
-    /// How many segments of its window come before `span`, if they are all here.
-    fn steps_before(&self, span: Span) -> Option<usize> {
-        let start = window_of(span.end());
-        if self.budget == 0 || span.first == 0 || span.first > span.last {
-            None
-        } else if span.first <= start.n {
-            Some(0)
-        } else {
-            self.windows.get(&start)?.1.steps_before(span)
-        }
+    /// The most memory that it gives the model, which the sender must be told.
+    pub fn model_bytes(&self) -> usize {
+        self.model_bytes
     }
 
-    fn add(&mut self, checks: &Checks, span: Span, form: Form, prepared: Option<Prepared>) -> Option<Restored> {
-        let (kept, start) = (self.steps_before(span)?, window_of(span.end()));
-        let (_, mut window) = self.windows.remove(&start).unwrap_or_else(|| (0, Window::new(self.of_skeletons)));
-        self.bytes -= window.bytes();
-        let segment = window.add(checks, kept, span, form, prepared);
-        if segment.is_some() {
-            self.refused.retain(|&stream| stream != span.stream);
-        }
-        if window.bytes() > 0 {
-            (self.bytes, self.additions) = (self.bytes + window.bytes(), self.additions + 1);
-            self.windows.insert(start, (self.additions, window));
-        }
-        while self.bytes > self.budget
-            && let Some((&stalest, _)) = self.windows.iter().min_by_key(|(_, (grown, _))| grown)
-            && let Some((_, window)) = self.windows.remove(&stalest)
-        {
-            self.bytes -= window.bytes();
-            window.discard();
-        }
-        segment
+    /// Notes a segment that has come in its stored form, and all by this link.
+    pub fn note_stored(&self, stored: &[u8]) {
+        self.end.lock().primer = (self.model_bytes > 0).then(|| stored.to_vec());
+    }
+
+    /// Nothing if the delta is not what an honest sender would have made.
+    pub(super) fn restore(
+        &self,
+        (checks, workers): (&Checks, &Workers),
+        span: Span,
+        delta: Vec<u8>,
+    ) -> Job<Option<Restored>> {
+        let (end, checks, model_bytes) = (self.end.clone(), checks.clone(), self.model_bytes);
+        workers.start(span.last.saturating_sub(span.first), move || {
+            let (sealed, digests, updates) = end.lock().expand(&delta, model_bytes)?;
+            let packed = key_frame(&checks, &updates, digests);
+            // The adaptive coder checks that its bytes decode to just what it was given. Packing as columns does not.
+            let updates = Coder::digests_of(&packed).map(|_| updates);
+            (sealed.span == span).then(|| Restored { bytes: encode(&Sealed { packed, ..sealed }), updates })
+        })
     }
 }
 
-impl Log {
-    /// Learns one more of the segments that were in the log at the start.
-    pub fn relearn_segment(&mut self, disk: &dyn Disk, workers: &Workers) {
-        let job = self.deltas.relearning.take().or_else(|| self.begin_relearning(disk, workers));
-        match job.map(Job::finish) {
-            Some(Ok(conversion)) => _ = self.deltas.finish(&self.checks, conversion),
-            Some(Err(job)) => self.deltas.relearning = Some(job),
-            None => {}
-        }
+fn key_frame(checks: &Checks, updates: &[Update], digests: Digests) -> Vec<u8> {
+    let pack = || Ok::<_, std::convert::Infallible>(Coder::default().encode(updates, digests));
+    let input = if checks.is_shared() { encode(&(digests, updates)) } else { Vec::new() };
+    let Ok(packed) = checks.once(&[b"key frame", &input], pack);
+    Arc::unwrap_or_clone(packed)
+}
+
+impl End {
+    fn send_stored(&mut self, stored: Vec<u8>) -> Coded {
+        self.primer = Some(stored.clone());
+        Coded::Stored(stored)
     }
 
-    fn begin_relearning(&mut self, disk: &dyn Disk, workers: &Workers) -> Option<Job<Conversion>> {
-        let from = self.deltas.unlearnt?;
-        let silent_since = self.wall.unwrap_or_default().0.saturating_sub(SILENT_FOR_S);
-        let is_useful = |span: Span| {
-            let end = Position { stream: span.stream, n: self.vector.get(span.stream) };
-            window_of(span.end()) == window_of(end)
-                && self.last_written(span.stream).0 >= silent_since
-                && self.deltas.steps_before(span).is_some()
-        };
-        let next = self.items_from(from).find(|(_, item)| item.sealed && is_useful(item.span));
-        let next = next.map(|(offset, item)| (offset, item.span));
-        self.deltas.unlearnt = next.map(|(offset, _)| offset + 1);
-        let (offset, span) = next?;
-        self.deltas.begin_learning(
-            &self.checks,
-            workers,
-            span,
-            &disk.get(Table::Segments, &offset.to_be_bytes())?,
-            None,
-        )
+    /// Nothing if the segment should go as it is.
+    fn compress(&mut self, checks: &Checks, stored: &[u8], model_bytes: usize) -> Option<Vec<u8>> {
+        // An edition's signatures cover its packed bytes. What is packed as columns is too bulky for a model.
+        let mut sealed = decode(stored).filter(|it: &Sealed| !matches!(it.form, Form::Edition(_)))?;
+        let (digests, restarts) = (Coder::digests_of(&sealed.packed)?, self.model.is_none());
+        let mut model = self.model.take().or_else(|| Model::primed(&self.primer.take()?))?;
+
+        let opened = Segment::recall(stored, checks);
+        let unpacked = if opened.is_some() { Vec::new() } else { unpack(&sealed.packed).ok()? };
+        let updates = Vec::from_iter(opened.iter().flat_map(|it| &it.updates).map(Arc::as_ref).chain(&unpacked));
+        sealed.packed = model.coder.encode(updates.iter().copied(), digests);
+
+        let (mut runs, mut tied) = (std::mem::take(&mut sealed.runs).into_iter(), Vec::new());
+        if sealed.form.is_whole() {
+            model.follow_runs(updates, |number, expected| {
+                let run = runs.next()?;
+                let before = run.before;
+                if expected == Some(before) {
+                    tied.push((number, run.signature));
+                } else {
+                    sealed.runs.push(run);
+                }
+                Some(before)
+            })?;
+        }
+        self.model = Some(model).filter(|model| model.bytes() <= model_bytes);
+        Some(encode(&Delta { restarts, tied, sealed }))
+    }
+
+    /// Undoes [`Self::compress`], but for packing the updates again.
+    fn expand(&mut self, delta: &[u8], model_bytes: usize) -> Option<(Sealed, Digests, Vec<Update>)> {
+        let (model, Delta { restarts, tied, mut sealed }) = (self.model.take(), decode(delta)?);
+        let mut model = if restarts { Model::primed(&self.primer.take()?) } else { model }?;
+        let updates = model.coder.decode(&sealed.packed).ok()?;
+        if sealed.form.is_whole() {
+            let (mut runs, mut tied) = (std::mem::take(&mut sealed.runs).into_iter(), tied.into_iter().peekable());
+            model.follow_runs(&updates, |number, expected| {
+                sealed.runs.push(match tied.next_if(|(tied, _)| *tied == number) {
+                    Some((_, signature)) => Proof { before: expected?, signature },
+                    None => runs.next()?,
+                });
+                sealed.runs.last().map(|run| run.before)
+            })?;
+        }
+        self.model = Some(model).filter(|model| model.bytes() <= model_bytes);
+        let digests = Coder::digests_of(&sealed.packed).unwrap_or(Digests::Kept);
+        Some((sealed, digests, updates))
+    }
+}
+
+impl Model {
+    fn primed(stored: &[u8]) -> Option<Self> {
+        let (Sealed { packed, runs, form, .. }, mut model) = (decode(stored)?, Self::default());
+        Coder::digests_of(&packed)?;
+        let updates = model.coder.decode(&packed).ok()?;
+        if form.is_whole() {
+            model.follow_runs(&updates, |number, _| Some(runs.get(number as usize)?.before))?;
+        }
+        Some(model)
+    }
+
+    /// Both ends get the same figure. The sender also has an index of its words, which takes up to half as much again.
+    fn bytes(&self) -> usize {
+        self.coder.bytes() + TIE_BYTES * self.ties.len()
+    }
+
+    /// Extends each writer's hash chain. `start` is given each run's number and the end of its writer's last run, and returns
+    /// the hash that the run starts from.
+    fn follow_runs<'a>(
+        &mut self,
+        updates: impl IntoIterator<Item = &'a Update>,
+        mut start: impl FnMut(u32, Option<PreviousHash>) -> Option<PreviousHash>,
+    ) -> Option<()> {
+        let (mut numbers, mut begun) = (Runs::default(), 0);
+        for update in updates {
+            let mut before = self.ties.get(&update.id.writer).copied();
+            if numbers.of(update.id) == begun as usize {
+                before = Some(start(begun, before)?);
+                begun += 1;
+            }
+            self.ties.insert(update.id.writer, before?.written(update).as_previous());
+        }
+        Some(())
     }
 }

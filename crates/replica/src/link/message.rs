@@ -285,7 +285,7 @@ pub(crate) enum SyncMessage {
 pub(crate) struct Follow {
     /// Left out if it is the one whose fingerprint the peer gave.
     pub vector: Option<VersionVector>,
-    /// Segments that an earlier contact cut short, and how much of each I have.
+    /// Segments that an earlier contact cut short, and how much of each I have. Send none of them as a delta.
     pub partial: Vec<(Span, u32)>,
     /// Let me skip what is safe elsewhere, so as to be sent about this many bytes at most.
     pub at_most: Option<u64>,
@@ -296,16 +296,8 @@ pub(crate) struct Follow {
     pub again: Vec<Position>,
     /// My vector counts segments that I did not keep.
     pub log_holes: bool,
-    /// Present if I can take segments as deltas.
-    pub deltas: Option<DeltaTerms>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct DeltaTerms {
-    /// I lack the models of these streams, so send their segments whole.
-    pub except: Vec<Stream>,
-    /// Deltas that an earlier contact cut short, and how much of each I have.
-    pub partial: Vec<(Span, u32)>,
+    /// The kilobytes that I will give the model of your deltas. Zero if I take none.
+    pub model_kb: u16,
 }
 
 /// Something sent in pieces, which any later contact can finish.
@@ -321,12 +313,13 @@ pub(crate) enum Load {
     Relayed(Span),
     /// A batch of bodies that are sent ahead to waiting camps, by its number on this link.
     Pushed(u32),
-    /// A segment that is coded against the earlier ones of its stream.
+    /// A segment that is coded against those before it on the link. It alone cannot be finished by a later contact.
     Delta(Span),
     /// The texts of one bundle that belong to another district's records.
     Addendum(crate::bodies::addenda::Address),
 }
 
+/// One with no start and no bytes says only that the next load is being coded.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Piece {
     /// On the first piece: what it is, its length, and where in it this piece begins.

@@ -18,15 +18,11 @@ use crate::custody::release::Release;
 use crate::doubts::{self, Ledger};
 use crate::index::{Index, MAX_ABOUT_DEPTH};
 use crate::link::fault::Fault;
-use crate::log::{Base, Deltas, Entry, Form, Log, Offset, Opened, Opening, Sealed, Segment, needing_advice};
+use crate::log::{Base, Entry, Form, Log, Offset, Sealed, Segment, needing_advice};
 use crate::membership::Membership;
 use crate::port::Millis;
 use crate::storage::rows::decode;
-use crate::timers::Timer;
 use crate::version::Position;
-
-/// The rest between segments that are learnt again after a restart, in which clients and links are served.
-const RELEARN_EVERY: Millis = Millis(10);
 
 pub(crate) struct IndexedLog {
     log: Log,
@@ -75,7 +71,6 @@ impl IndexedLog {
         log.wall = Some(wall);
         log.handheld = (me.role == Role::Handheld).then_some(me.device);
         log.checks = checks;
-        log.deltas = Deltas::new(me.role, disk.capacity(), !log.vector().is_empty());
         log.keep_clear_of(first_free);
         let index = Index::open(disk, &log, me.role, me.device);
         Self { index, log, keeps_ledger: !me.role.is_vehicle(), has_started_ledger: false }
@@ -174,36 +169,6 @@ impl IndexedLog {
         // An index with no room for more marks is in doubt anyway, and its ledger must not grow either.
         if !self.index.lacks_marks() {
             Ledger::note(disk, updates.iter().filter(|it| self.index.bears_on_marks(it)).map(|it| it.id).collect());
-        }
-    }
-
-    /// See [`Opening::step`].
-    pub fn open_some(
-        &mut self,
-        cx: &Context,
-        opening: Opening,
-        bytes: &mut Vec<u8>,
-        membership: &Membership,
-    ) -> Result<Opened, Fault> {
-        opening.step(bytes, &mut self.log.deltas, membership, &cx.workers)
-    }
-
-    /// Rebuilds some more of the models that deltas need, which are lost in a restart.
-    pub fn relearn_deltas(&mut self, cx: &mut Context) {
-        self.log.relearn_segment(&*cx.disk, &cx.workers);
-        self.relearn_deltas_soon(cx);
-    }
-
-    /// A fleet's deltas change their form when it is divided.
-    pub fn follow_map(&mut self, cx: &mut Context, membership: &Membership) {
-        if membership.is_divided() && self.log.deltas.expect_cores(!self.log.vector().is_empty()) {
-            self.relearn_deltas_soon(cx);
-        }
-    }
-
-    pub fn relearn_deltas_soon(&self, cx: &mut Context) {
-        if self.log.deltas.is_learning() {
-            cx.timers.set(Timer::RelearnDeltas, cx.now + RELEARN_EVERY);
         }
     }
 

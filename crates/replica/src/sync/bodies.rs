@@ -772,7 +772,7 @@ impl Replica {
                 .and_then(|offset| self.cx.disk.get(Table::Segments, &offset.to_be_bytes()))
                 .or_else(|| self.memory_relay.segment(span))
         {
-            return self.exchanges.start_load(id, Load::Segment(span), bytes, 0);
+            return self.exchanges.start_segment((&self.log.checks, &self.cx.workers), id, (span, bytes), None);
         }
         let (Offer { load, .. }, prefix) = loading.wanted.pop_front()?;
         let bytes = match load {

@@ -6,6 +6,7 @@
 mod blocked;
 mod bodies;
 mod carrying;
+mod deltas;
 pub(crate) mod drive_rounds;
 pub(crate) mod drives;
 pub(crate) mod false_bundles;
@@ -53,7 +54,7 @@ use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, SyncMessage, Urgency};
 use crate::link::{Links, Shared};
 use crate::log::write_proofs::{Need, Pasts};
-use crate::log::{Base, Handed, Log, Opening};
+use crate::log::{Base, DeltaReceiver, DeltaSender, Handed, Log, Opening};
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::sync::transit::{Elsewhere, Relaying, Transit};
 use crate::thin::neighbours;
@@ -139,8 +140,8 @@ pub(crate) struct Exchange {
     awaits_vector: bool,
     /// While this device follows the peer's log.
     following: Option<Following>,
-    /// How many deltas from the peer this device could not restore.
-    failed_deltas: u8,
+    delta_sender: DeltaSender,
+    delta_receiver: DeltaReceiver,
     /// This device stopped following, for lack of this much room.
     paused: Option<u64>,
     /// The peer's versions of notices, once it has joined.
@@ -398,10 +399,12 @@ impl Replica {
         let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
         let overdue = bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS;
         let is_rationed = bond == Bond::Far && self.districts.is_divided() && self.links[&id].affiliation.is_some();
+        let is_via_headquarters = self.links.peer(id).is_some_and(|peer| self.districts.is_via_headquarters(peer));
+        let model_bytes = self.exchanges.model_bytes_for(self.me.role, bond, bond == Bond::Thin || is_via_headquarters);
         let exchange = Exchange {
             bond,
             class: self.links.class(id),
-            is_via_headquarters: self.links.peer(id).is_some_and(|peer| self.districts.is_via_headquarters(peer)),
+            is_via_headquarters,
             is_thrifty: false,
             has_new_asks: false,
             wants_everything: false,
@@ -416,7 +419,8 @@ impl Replica {
             feeding: None,
             awaits_vector: false,
             following: None,
-            failed_deltas: 0,
+            delta_sender: DeltaSender::default(),
+            delta_receiver: DeltaReceiver::new(model_bytes),
             paused: None,
             their_notices: None,
             notices_due: BTreeSet::new(),

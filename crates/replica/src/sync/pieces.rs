@@ -3,17 +3,19 @@
 
 use std::collections::VecDeque;
 
+use floodline_context::workers::Job;
+
 use crate::link::FRAME_BYTES;
 use crate::link::fault::Fault;
 use crate::link::message::{Load, Message, Piece, Prefix, SyncMessage};
-use crate::log::{Opened, Opening, Segment, delta_header};
+use crate::log::{Coded, Opened, Opening, Segment};
 use crate::storage::log_holes;
 use crate::storage::rows::fingerprint;
 use crate::sync::Exchanges;
 use crate::sync::transit::Elsewhere;
 use crate::sync::vouching::voucher;
 use crate::version::Span;
-use crate::{LinkId, Replica};
+use crate::{Checks, LinkId, Replica, Workers};
 
 /// A load is gathered in memory, so a peer may announce none that is larger.
 const MAX_LOAD_BYTES: u32 = 4 << 20;
@@ -23,19 +25,26 @@ const MAX_PARTIAL_BYTES: usize = 1 << 20;
 /// Half a frame, so that a piece seldom straddles two.
 const PIECE_BYTES: usize = FRAME_BYTES / 2;
 
-pub(super) struct Outgoing {
-    load: Load,
-    bytes: Vec<u8>,
-    offset: usize,
+pub(super) enum Outgoing {
+    /// A worker is coding this segment, which has so many bytes as it is stored.
+    Coding(Span, usize, Job<Coded>),
+    Sending {
+        load: Load,
+        bytes: Vec<u8>,
+        offset: usize,
+    },
 }
 
 impl Outgoing {
     pub fn bytes_left(&self) -> usize {
-        self.bytes.len() - self.offset
+        match self {
+            Self::Coding(_, bytes, _) => *bytes,
+            Self::Sending { bytes, offset, .. } => bytes.len() - offset,
+        }
     }
 
     pub fn is_segment(&self) -> bool {
-        matches!(self.load, Load::Segment(_) | Load::Delta(_))
+        matches!(self, Self::Coding(..) | Self::Sending { load: Load::Segment(_) | Load::Delta(_), .. })
     }
 }
 
@@ -47,7 +56,7 @@ pub(super) struct Incoming {
     /// What the bytes so far took on links.
     cost: u64,
     /// It may fail its checks through no fault of this peer's: its first bytes came from another carrier, which may have
-    /// compressed it differently, or it is a delta against segments that this device lacks.
+    /// compressed it differently.
     may_differ: bool,
 }
 
@@ -70,7 +79,7 @@ impl Partials {
     /// The segments that were coming in that form, and how much has come of each.
     pub(super) fn segments(&self, form: fn(Span) -> Load) -> Vec<(Span, u32)> {
         let segment = |partial: &Incoming| match partial.load {
-            Load::Segment(span) | Load::Relayed(span) | Load::Delta(span) if partial.load == form(span) => {
+            Load::Segment(span) | Load::Relayed(span) if partial.load == form(span) => {
                 Some((span, partial.bytes.len() as u32))
             }
             _ => None,
@@ -90,22 +99,53 @@ impl Partials {
 impl Exchanges {
     fn cut_piece(&mut self, id: LinkId) -> Option<Vec<u8>> {
         let exchange = self.get_mut(&id)?;
-        let Outgoing { load, bytes, offset } = exchange.outgoing.take()?;
+        let Outgoing::Sending { load, bytes, offset } = exchange.outgoing.take()? else { return None };
         let end = bytes.len().min(offset + exchange.class.map_or(PIECE_BYTES, |it| it.frame_bytes().min(PIECE_BYTES)));
         let piece = bytes[offset..end].to_vec();
         exchange.pieces_sent += 1;
-        exchange.outgoing = (end < bytes.len()).then_some(Outgoing { load, bytes, offset: end });
+        exchange.outgoing = (end < bytes.len()).then_some(Outgoing::Sending { load, bytes, offset: end });
         Some(piece)
     }
 
     pub(super) fn start_load(&mut self, id: LinkId, load: Load, bytes: Vec<u8>, offset: u32) -> Option<Message> {
         let offset = if offset as usize >= bytes.len() { 0 } else { offset };
         let start = Some((load, bytes.len() as u32, offset));
-        self.get_mut(&id)?.outgoing = Some(Outgoing { load, bytes, offset: offset as usize });
+        self.get_mut(&id)?.outgoing = Some(Outgoing::Sending { load, bytes, offset: offset as usize });
         Some(SyncMessage::Piece(Piece { start, bytes: self.cut_piece(id)? }).into())
     }
 
+    /// Starts on a stored segment, as a delta if it can. Every segment that the peer may learn from must start here.
+    /// `resume_at` is how much of it the peer has, if an earlier contact was cut within it.
+    pub(super) fn start_segment(
+        &mut self,
+        helpers: (&Checks, &Workers),
+        id: LinkId,
+        (span, stored): (Span, Vec<u8>),
+        resume_at: Option<u32>,
+    ) -> Option<Message> {
+        if let Some(offset) = resume_at.filter(|&offset| (1..stored.len()).contains(&(offset as usize))) {
+            return self.start_load(id, Load::Segment(span), stored, offset);
+        }
+        let (exchange, length) = (self.get_mut(&id)?, stored.len());
+        let job = exchange.delta_sender.code(helpers, span, stored, resume_at.is_some());
+        exchange.outgoing = Some(Outgoing::Coding(span, length, job));
+        // With no message, the caller would go on to start some other load.
+        self.next_piece(id).or(Some(SyncMessage::Piece(Piece { start: None, bytes: Vec::new() }).into()))
+    }
+
+    /// Nothing while a worker is coding the load.
     pub(super) fn next_piece(&mut self, id: LinkId) -> Option<Message> {
+        let outgoing = &mut self.get_mut(&id)?.outgoing;
+        if let Some(Outgoing::Coding(span, length, job)) = outgoing.take_if(|it| matches!(it, Outgoing::Coding(..))) {
+            return match job.finish() {
+                Ok(Coded::Stored(bytes)) => self.start_load(id, Load::Segment(span), bytes, 0),
+                Ok(Coded::Delta(bytes)) => self.start_load(id, Load::Delta(span), bytes, 0),
+                Err(job) => {
+                    *outgoing = Some(Outgoing::Coding(span, length, job));
+                    None
+                }
+            };
+        }
         Some(SyncMessage::Piece(Piece { start: None, bytes: self.cut_piece(id)? }).into())
     }
 
@@ -120,8 +160,10 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let mut incoming = match (piece.start, exchange.incoming.take()) {
             (None, Some(incoming)) => incoming,
+            (None, None) if piece.bytes.is_empty() => return Ok(()),
             (Some((_, length, _)), None) if length > MAX_LOAD_BYTES => return Err(Fault::Overloaded),
             (Some((_, length, offset)), None) if offset > length => return Err(Fault::Garbled),
+            (Some((Load::Delta(_), _, 1..)), None) => return Err(Fault::Garbled),
             (Some((load, length, offset)), None) => {
                 // With no start to join it to, what comes is of no use, but reading it keeps the link in step.
                 // A body's length changes with the proof of custody at its end.
@@ -139,24 +181,15 @@ impl Replica {
             exchange.incoming = Some(incoming);
             return Ok(());
         }
+        if matches!(incoming.load, Load::Segment(_)) && !incoming.may_differ {
+            exchange.delta_receiver.note_stored(&incoming.bytes);
+        }
         let useful = match incoming.load {
-            Load::Segment(span) | Load::Delta(span) if self.has_no_use_for(span) => false,
+            Load::Segment(span) if self.has_no_use_for(span) => false,
             Load::Delta(span) => {
-                let Some((_, needs)) = delta_header(&incoming.bytes).filter(|header| header.0 == span) else {
-                    return self.ask_again_if_blameless(id, &incoming, Fault::Garbled);
-                };
-                self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
-                // What was on its way when this device followed again will be sent again.
-                if self.exchanges[&id].expects_deltas(span.stream) && self.log.admits(span, &needs) {
-                    let opening =
-                        Opening::of_delta(span, &incoming.bytes, &self.log.deltas, &self.membership, &self.cx.workers);
-                    return self.take_if_verified(
-                        id,
-                        incoming,
-                        Ok(opening.map_or(Opened::Unrestorable, Opened::NotYet)),
-                    );
-                }
-                false
+                let (delta, link) = (std::mem::take(&mut incoming.bytes), &self.exchanges[&id].delta_receiver);
+                let opening = Opening::of_delta(span, delta, link, &self.membership, &self.cx.workers);
+                return self.take_if_verified(id, incoming, Ok(Opened::NotYet(opening)));
             }
             Load::Segment(_) => {
                 let opening = Opening::of_segment(&incoming.bytes, &self.membership, &self.cx.workers);
@@ -198,7 +231,7 @@ impl Replica {
     pub(crate) fn verify_some(&mut self, id: LinkId) -> Result<(), Fault> {
         let unfinished = self.exchanges.get_mut(&id).and_then(|exchange| exchange.verifying.take());
         let Some((mut incoming, opening)) = unfinished else { return Ok(()) };
-        let opened = self.log.open_some(&self.cx, opening, &mut incoming.bytes, &self.membership);
+        let opened = opening.step(&mut incoming.bytes, &self.membership, &self.cx.workers);
         self.take_if_verified(id, incoming, opened)
     }
 
@@ -214,13 +247,11 @@ impl Replica {
         });
         match opened {
             Err(fault) => self.ask_again_if_blameless(id, &incoming, fault)?,
-            Ok(Opened::Unrestorable) => {
-                self.exchanges.entry(id).and_modify(|exchange| exchange.failed_deltas += 1);
-                self.ask_again_if_blameless(id, &Incoming { may_differ: true, ..incoming }, Fault::Garbled)?;
-            }
             Ok(Opened::NotYet(opening)) => {
                 self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?.verifying = Some((incoming, opening));
             }
+            // The link's model has to learn even a delta that is of no use.
+            Ok(Opened::Segment(segment)) if self.has_no_use_for(segment.span) => self.count_load(id, &incoming, false),
             Ok(Opened::Segment(segment)) => {
                 let is_relayed = !segment.is_core()
                     && !self.log.retains(segment.span)
@@ -249,7 +280,7 @@ impl Replica {
         let Some(exchange) = self.exchanges.get_mut(&id) else { return Ok(()) };
         // A segment's bundles may have been declined for want of it.
         exchange.loading.put_off();
-        if matches!(incoming.load, Load::Segment(_) | Load::Delta(_)) && exchange.following.is_some() {
+        if matches!(incoming.load, Load::Segment(_)) && exchange.following.is_some() {
             let follow = self.follow(id);
             self.send(id, SyncMessage::Follow(follow));
         }
@@ -269,11 +300,19 @@ impl Replica {
     /// Keeps what had come of a load when its link was cut, and forgets older ones that are no longer needed.
     pub(super) fn keep_partial(&mut self, id: LinkId) {
         let Some(incoming) = self.exchanges.get_mut(&id).and_then(|exchange| exchange.incoming.take()) else { return };
+        let incoming = match incoming.load {
+            // No other link can finish a delta. The next carrier is asked for the segment in a form that others can.
+            Load::Delta(span) => {
+                self.traffic(id).cut += incoming.cost;
+                Incoming { load: Load::Segment(span), bytes: Vec::new(), cost: 0, ..incoming }
+            }
+            _ => incoming,
+        };
         let mut partials = std::mem::take(&mut self.partials);
         partials.0.push_front(incoming);
         let (mut count, mut bytes, mut wasted) = (0, 0, 0);
         partials.0.retain(|partial| {
-            let done = matches!(partial.load, Load::Segment(span) | Load::Delta(span) if self.has_no_use_for(span));
+            let done = matches!(partial.load, Load::Segment(span) if self.has_no_use_for(span));
             // No later contact will have the same batch of pushed bodies.
             let done = done || matches!(partial.load, Load::Pushed(_));
             let keep = !done && count < MAX_PARTIALS && bytes + partial.bytes.len() <= MAX_PARTIAL_BYTES;

@@ -12,7 +12,7 @@ use crate::districts::{Scope, Surroundings};
 use crate::hub::Hub;
 use crate::link::Peer;
 use crate::link::fault::Fault;
-use crate::link::message::{Bond, DeltaTerms, Follow, Load, Message, SyncMessage};
+use crate::link::message::{Bond, Follow, Load, Message, SyncMessage};
 use crate::log::indexed::IndexedLog;
 use crate::log::write_proofs::Need;
 use crate::log::{Base, Entry, Offset, Segment, forks, write_proofs};
@@ -24,7 +24,7 @@ use crate::sync::vouching::{Voucher, voucher};
 use crate::sync::{Exchange, Exchanges};
 use crate::thin::{Batch, neighbours};
 use crate::timers::Timer;
-use crate::version::{Position, Span, Stream, VersionVector};
+use crate::version::{Position, Span, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
 /// The most streams that a peer may claim to have. A vector of so many is about all that one pass can carry.
@@ -35,10 +35,6 @@ const SKIP_AFTER: Millis = Millis::hours(48);
 const NEW_KEEPER_BYTES: u64 = 8 << 20;
 /// In a contact, this much news goes ahead of the segments that the peer wants again.
 const NEWS_FIRST_BYTES: u64 = 96 << 10;
-/// A delta that cannot be restored wastes all that is behind it on the link. After this many, segments are sent whole.
-const MAX_FAILED_DELTAS: u8 = 3;
-/// A delta that saves fewer bytes than this is not worth the receiver's work of restoring it.
-const LEAST_SAVING: usize = 16;
 /// A core goes ahead of at most this many items, so that a stream of cores cannot shut out a district's own news.
 const OVERTAKEN_ITEMS: usize = 128;
 
@@ -57,7 +53,6 @@ pub(super) struct Feeding {
     idle_at: Option<u64>,
     lean: bool,
     partial: Vec<(Span, u32)>,
-    deltas: Option<DeltaTerms>,
 }
 
 impl Feeding {
@@ -75,23 +70,9 @@ impl Feeding {
         !self.sent.has(span) && (!log.cuts().is_within(&self.sent, span.end()) || scope.sends_whole(offset, span))
     }
 
-    /// How much of a segment the peer has from an earlier contact.
-    fn offset(&self, span: Span) -> u32 {
-        offset_in(&self.partial, span)
-    }
-
-    /// The form in which a segment of the log is sent, its bytes in that form, and how many of them the peer has.
-    fn cheapest_form(&self, log: &IndexedLog, span: Span, stored: Vec<u8>) -> (Load, Vec<u8>, u32) {
-        // A peer that wants an old segment again has taken its model past that one.
-        if let Some(terms) = self.deltas.as_ref().filter(|_| self.wound_back_from.is_none())
-            && !terms.except.contains(&span.stream)
-            && self.offset(span) == 0
-            && let Some(delta) = log.deltas.get(&log.checks, span, &stored)
-            && delta.len() + LEAST_SAVING <= stored.len()
-        {
-            return (Load::Delta(span), delta, offset_in(&terms.partial, span));
-        }
-        (Load::Segment(span), stored, self.offset(span))
+    /// How much of a segment the peer has, if an earlier contact was cut within it.
+    fn resume_at(&self, span: Span) -> Option<u32> {
+        self.partial.iter().find(|(partial, _)| *partial == span).map(|&(_, offset)| offset)
     }
 
     /// Turns to the segments that the peer wants again. Returns whether there are any.
@@ -116,10 +97,6 @@ impl Feeding {
     }
 }
 
-fn offset_in(partial: &[(Span, u32)], span: Span) -> u32 {
-    partial.iter().find(|(partial, _)| *partial == span).map_or(0, |&(_, offset)| offset)
-}
-
 pub(super) struct Following {
     /// What the peer has been told that this device has, and the log's version then.
     told: VersionVector,
@@ -128,8 +105,6 @@ pub(super) struct Following {
     brought: VersionVector,
     may_skip: bool,
     lean: bool,
-    /// The streams that the peer was asked to send whole, unless all were.
-    deltas_except: Option<Vec<Stream>>,
 }
 
 impl Exchange {
@@ -173,11 +148,6 @@ impl Exchange {
     /// Whether one end is a phone that walks between camps and may have to carry in transit, and the other is its hub.
     pub(super) fn is_with_a_walker(&self) -> bool {
         self.is_on_route && self.bond == Bond::Camp
-    }
-
-    pub(super) fn expects_deltas(&self, stream: Stream) -> bool {
-        let except = self.following.as_ref().and_then(|following| following.deltas_except.as_ref());
-        except.is_some_and(|except| !except.contains(&stream))
     }
 }
 
@@ -290,20 +260,15 @@ impl Replica {
             ),
             _ => (exchange.bond == Bond::Camp || self.last_segment.waited(&self.cx) >= SKIP_AFTER).then_some(u64::MAX),
         };
-        // A delta is restored against the log, which lacks the segments that are in the batch.
-        let takes_deltas = exchange.failed_deltas < MAX_FAILED_DELTAS && !exchange.is_paced();
-        let deltas_except = self.log.deltas.accepted_except().filter(|_| takes_deltas);
         exchange.following = Some(Following {
             told: vector.clone(),
             version: self.log.version(),
             brought: exchange.confirmed.beyond(&vector),
             may_skip: at_most.is_some(),
             lean: full,
-            deltas_except: deltas_except.clone(),
         });
         exchange.paused = None;
         let vector = (exchange.shared.vector.as_ref() != Some(&vector)).then_some(vector);
-        let terms = |except| DeltaTerms { except, partial: self.partials.segments(Load::Delta) };
         Follow {
             vector,
             partial: self.partials.segments(Load::Segment),
@@ -311,7 +276,7 @@ impl Replica {
             lean: full,
             again,
             log_holes: self.log_holes.has_any(),
-            deltas: deltas_except.map(terms),
+            model_kb: (exchange.delta_receiver.model_bytes() >> 10) as u16,
         }
     }
 
@@ -365,6 +330,8 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let mut sent = follow.vector.or_else(|| exchange.shared.vector.clone()).ok_or(Fault::OutOfTurn)?;
         exchange.has_holes = follow.log_holes;
+        exchange.delta_sender.model_bytes =
+            exchange.delta_receiver.model_bytes().min(usize::from(follow.model_kb) << 10);
         if exchange.bond == Bond::Camp && exchange.feeding.is_none() {
             // While it was not following, it declined bodies for want of their summaries.
             exchange.loading.start_afresh();
@@ -456,7 +423,6 @@ impl Replica {
                 idle_at: None,
                 lean: follow.lean,
                 partial: follow.partial,
-                deltas: follow.deltas,
             });
         }
         Ok(())
@@ -493,11 +459,11 @@ impl Replica {
             feeding.sent.raise(span.stream, span.last);
             // It may be what some of the log was waiting for.
             feeding.idle_at = None;
-            let offset = feeding.offset(span);
+            let resume_at = feeding.resume_at(span);
             let bytes =
                 batched.map(|(_, bytes)| bytes.to_vec()).or_else(|| self.transit.segment(&*self.cx.disk, span))?;
             let bytes = exchange.for_peer(voucher, peer, None, bytes);
-            return self.exchanges.start_load(id, Load::Segment(span), bytes, offset);
+            return self.exchanges.start_segment((&self.log.checks, &self.cx.workers), id, (span, bytes), resume_at);
         };
         let offset = self.exchanges[&id].overtaking_core(&self.log, offset).unwrap_or(offset);
         let (_, item) = self.log.items_from(offset).next()?;
@@ -533,8 +499,8 @@ impl Replica {
             }
         }
         let bytes = exchange.for_peer(voucher, peer, Some((offset, span)), self.cx.disk.get(Table::Segments, &key)?);
-        let (load, bytes, offset) = exchange.feeding.as_ref()?.cheapest_form(&self.log, span, bytes);
-        self.exchanges.start_load(id, load, bytes, offset)
+        let resume_at = exchange.feeding.as_ref()?.resume_at(span);
+        self.exchanges.start_segment((&self.log.checks, &self.cx.workers), id, (span, bytes), resume_at)
     }
 
     /// Whether an item from this peer should go into the log. `bytes` is all that it may take on disk, if it is to be kept.
@@ -753,6 +719,7 @@ mod tests {
 
     use super::*;
     use crate::testbed::Testbed;
+    use crate::version::Stream;
 
     #[test]
     fn a_peer_that_has_had_very_many_streams_keeps_its_link() {
