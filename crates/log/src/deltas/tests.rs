@@ -1,6 +1,5 @@
 use floodline_context::rows::encode;
-use floodline_context::version::Position;
-use floodline_fleet::Role::{Shelter, Truck};
+use floodline_context::version::{Position, Stream};
 use floodline_fleet::SecretKey;
 use floodline_record::{Draft, Kind, Record, Target, Timestamp, UpdateId, pack, unpack};
 use serde_json::json;
@@ -37,26 +36,46 @@ fn segments() -> Vec<(Span, Vec<u8>)> {
     vec![seal(), seal(), seal()]
 }
 
-fn knowing(checks: &Checks, segments: &[(Span, Vec<u8>)]) -> Deltas {
-    let mut deltas = Deltas::new(Shelter, 1 << 30, false);
-    segments.iter().for_each(|(span, segment)| deltas.note_stored(checks, *span, segment));
-    deltas
+const ROOMY: usize = 1 << 20;
+
+/// One direction of a link.
+struct Link {
+    checks: Checks,
+    sender: DeltaSender,
+    receiver: DeltaReceiver,
 }
 
-fn updates_in(segment: &[u8]) -> Vec<Update> {
-    unpack(&decode::<Sealed>(segment).unwrap().packed).unwrap()
-}
+impl Link {
+    fn new(checks: Checks, model_bytes: usize) -> Self {
+        let sender = DeltaSender { model_bytes, ..DeltaSender::default() };
+        Self { checks, sender, receiver: DeltaReceiver::new(model_bytes) }
+    }
 
-impl Deltas {
-    fn restore(&mut self, checks: &Checks, span: Span, delta: &[u8]) -> Option<Vec<u8>> {
-        let conversion = self.begin_restoring(checks, &Workers::default(), span, delta)?.finish().ok().unwrap();
-        let Restored { bytes, updates } = self.finish(checks, conversion)?;
-        assert!(updates.is_none_or(|updates| updates == updates_in(&bytes)));
+    fn code(&mut self, (span, stored): &(Span, Vec<u8>), must_be_resumable: bool) -> Coded {
+        let job = self.sender.code((&self.checks, &Workers::default()), *span, stored.clone(), must_be_resumable);
+        job.finish().ok().unwrap()
+    }
+
+    fn restore(&self, span: Span, delta: Vec<u8>) -> Option<Vec<u8>> {
+        let job = self.receiver.restore((&self.checks, &Workers::default()), span, delta);
+        let Restored { bytes, updates } = job.finish().ok().unwrap()?;
+        assert!(updates.is_none_or(|updates| updates == unpack(&decode::<Sealed>(&bytes).unwrap().packed).unwrap()));
         Some(bytes)
     }
 
-    fn note_stored(&mut self, checks: &Checks, span: Span, segment: &[u8]) {
-        self.note(checks, span, segment, updates_in(segment).iter());
+    /// Checks that the segment arrives as it is stored. Returns the size of its delta, if it went as one.
+    fn carry(&mut self, segment: &(Span, Vec<u8>), must_be_resumable: bool) -> Option<usize> {
+        match self.code(segment, must_be_resumable) {
+            Coded::Stored(bytes) => {
+                assert_eq!(bytes, segment.1);
+                self.receiver.note_stored(&bytes);
+                None
+            }
+            Coded::Delta(delta) => {
+                assert_eq!(self.restore(segment.0, delta.clone()).as_ref(), Some(&segment.1));
+                Some(delta.len())
+            }
+        }
     }
 }
 
@@ -64,69 +83,73 @@ impl Deltas {
 fn a_delta_restores_the_very_bytes_whether_or_not_the_work_is_shared() {
     let segments = segments();
     let sizes = [Checks::default(), Checks::remembering()].map(|checks| {
-        let (sender, mut receiver) = (knowing(&checks, &segments), knowing(&checks, &segments[..1]));
-        for (span, segment) in &segments[1..] {
-            let delta = sender.noted(*span).unwrap();
-            assert!(delta.len() < segment.len() / 3);
-            // The second time is as after a segment for which there was no room.
-            for _ in 0..2 {
-                assert_eq!(receiver.restore(&checks, *span, delta).as_ref(), Some(segment));
-            }
-            assert_eq!(receiver.noted(*span), Some(delta));
-        }
-        (sender.bytes, receiver.bytes)
+        let mut link = Link::new(checks, ROOMY);
+        Vec::from_iter(segments.iter().map(|segment| link.carry(segment, false)))
     });
-    assert_eq!(sizes, [(sizes[0].0, sizes[0].0); 2]);
+    assert!(sizes[0] == sizes[1] && sizes[0][0].is_none());
+    assert!(sizes[0][1..].iter().all(|size| size.unwrap() < segments[1].1.len() / 3), "{sizes:?}");
 }
 
 #[test]
-fn a_changed_delta_restores_nothing_else_and_a_whole_segment_mends_the_stream() {
-    let (segments, checks) = (segments(), Checks::default());
-    let (sender, (span, segment)) = (knowing(&checks, &segments), &segments[1]);
-    for at in (0..sender.noted(*span).unwrap().len()).step_by(37) {
-        let (mut receiver, mut delta) = (knowing(&checks, &segments[..1]), sender.noted(*span).unwrap().to_vec());
-        delta[at] ^= 0x41;
-        match receiver.restore(&checks, *span, &delta) {
-            Some(restored) => assert_eq!(&restored, segment),
-            None => assert_eq!(receiver.accepted_except(), Some(vec![span.stream])),
-        }
-        receiver.note_stored(&checks, *span, segment);
-        let (span, segment) = &segments[2];
-        assert_eq!(receiver.restore(&checks, *span, sender.noted(*span).unwrap()).as_ref(), Some(segment));
+fn a_run_that_follows_its_writers_last_one_on_the_link_does_not_say_where_it_starts() {
+    let segments = segments();
+    for (next, tied) in [(1, 1), (2, 0)] {
+        let mut link = Link::new(Checks::default(), ROOMY);
+        link.carry(&segments[0], false);
+        let Coded::Delta(delta) = link.code(&segments[next], false) else { panic!("it went as it is stored") };
+        assert_eq!(decode::<Delta>(&delta).unwrap().tied.len(), tied);
+        assert_eq!(link.restore(segments[next].0, delta).as_ref(), Some(&segments[next].1));
     }
 }
 
-/// A large import can make such a segment or edition.
 #[test]
-fn a_segment_that_is_packed_as_columns_does_not_end_its_streams_deltas() {
-    let (mut segments, checks) = (segments(), Checks::default());
+fn a_changed_delta_is_refused_or_gives_a_segment_of_its_span_to_verify() {
+    let (segments, mut refused) = (segments(), 0);
+    let primed = || {
+        let mut link = Link::new(Checks::default(), ROOMY);
+        link.carry(&segments[0], false);
+        link
+    };
+    let Coded::Delta(delta) = primed().code(&segments[1], false) else { panic!("it went as it is stored") };
+    for at in (0..delta.len()).step_by(7) {
+        let mut delta = delta.clone();
+        delta[at] ^= 0x41;
+        match primed().restore(segments[1].0, delta) {
+            Some(bytes) => assert_eq!(decode::<Sealed>(&bytes).unwrap().span, segments[1].0),
+            None => refused += 1,
+        }
+    }
+    assert!(refused > 0);
+    // Nor does it mean anything on another link.
+    assert_eq!(Link::new(Checks::default(), ROOMY).restore(segments[1].0, delta), None);
+}
+
+/// A large import can make a segment of columns.
+#[test]
+fn segments_that_go_as_they_are_stored_do_not_end_a_links_deltas() {
+    let segments = segments();
     let mut sealed: Sealed = decode(&segments[1].1).unwrap();
     sealed.packed = pack(unpack(&sealed.packed).unwrap().iter());
-    segments[1].1 = encode(&sealed);
-    let (sender, mut receiver) = (knowing(&checks, &segments), knowing(&checks, &segments[..2]));
-    assert_eq!(sender.get(&checks, segments[1].0, &segments[1].1), None);
-    let (span, segment) = &segments[2];
-    for _ in 0..2 {
-        assert_eq!(receiver.restore(&checks, *span, sender.noted(*span).unwrap()).as_ref(), Some(segment));
-    }
+    let (columns, mut link) = ((segments[1].0, encode(&sealed)), Link::new(Checks::default(), ROOMY));
+    let [first, second, third] = [0, 1, 2].map(|index| &segments[index]);
+    let plan = [(&columns, false), (first, false), (second, false), (&columns, false), (second, true), (third, false)];
+    let are_deltas = plan.map(|(segment, must_be_resumable)| link.carry(segment, must_be_resumable).is_some());
+    assert_eq!(are_deltas, [false, false, true, false, false, true]);
 }
 
 #[test]
-fn models_that_exceed_the_budget_are_dropped() {
-    let mut deltas = Deltas::new(Truck, 200_000, false);
-    for (span, segment) in segments() {
-        deltas.note_stored(&Checks::default(), span, &segment);
-        assert!(deltas.bytes <= 100_000);
-    }
-    assert!(deltas.windows.is_empty());
+fn a_model_that_outgrows_its_memory_starts_again() {
+    let (segments, mut link) = (segments(), Link::new(Checks::default(), 1));
+    let are_deltas = [0, 1, 2, 0].map(|index| link.carry(&segments[index], false).is_some());
+    assert_eq!(are_deltas, [false, true, false, true]);
+    assert!(link.sender.end.lock().model.is_none() && link.receiver.end.lock().model.is_none());
 }
 
 #[test]
-fn a_segment_that_holds_the_start_of_a_window_needs_none_before_it() {
-    let deltas = Deltas::new(Truck, 1 << 30, false);
-    let before = |first, last| deltas.steps_before(Span { stream: Stream::default(), first, last });
-    assert_eq!(before(WINDOW_PLACES - 5, WINDOW_PLACES), None);
-    assert_eq!(before(WINDOW_PLACES - 5, WINDOW_PLACES + 1), Some(0));
-    assert_eq!(before(WINDOW_PLACES + 1, WINDOW_PLACES + 9), Some(0));
-    assert_eq!(before(WINDOW_PLACES + 2, WINDOW_PLACES + 9), None);
+fn a_receiver_keeps_no_larger_model_than_it_has_offered() {
+    let (segments, mut link) = (segments(), Link::new(Checks::default(), 1));
+    link.sender.model_bytes = ROOMY;
+    segments[..2].iter().for_each(|segment| _ = link.carry(segment, false));
+    let Coded::Delta(delta) = link.code(&segments[2], false) else { panic!("it went as it is stored") };
+    assert_eq!(link.restore(segments[2].0, delta), None);
 }

@@ -107,17 +107,16 @@ fn a_core_that_comes_home_first_gives_way_to_its_segment_and_counts_once() {
 #[test]
 fn a_core_goes_as_a_delta_whoever_vouched_for_those_before_it() {
     let mut bed = province();
-    let mut costs = Vec::new();
     for trunk in [TRUNK[0], TRUNK[1], TRUNK[0]] {
         (0..40).for_each(|n| _ = bed.create(TOWN[0], json!({"place": noise(n, 40)})));
         tour(&mut bed, LOCAL_TRUCK, &[TOWN[0], CAMP]);
-        bed.meet(trunk, CAMP);
-        let before = bed.devices[TOWN[1]].tally.contact.summaries;
-        bed.meet(trunk, TOWN[1]);
-        costs.push(bed.devices[TOWN[1]].tally.contact.summaries - before);
+        tour(&mut bed, trunk, &[CAMP, TOWN[1]]);
     }
-    assert_eq!(cores(&bed, TOWN[1]), [true; 3]);
-    assert!(costs[1..].iter().all(|&later| 2 * later < costs[0]), "{costs:?}");
+    bed.meet(NEIGHBOUR, TOWN[1]);
+    assert_eq!(cores(&bed, NEIGHBOUR), [true; 3]);
+    let device = &bed.devices[NEIGHBOUR];
+    let (cost, alone) = (device.tally.contact.summaries, u64::from(device.log.items_from(0).next().unwrap().1.bytes));
+    assert!(cost < 2 * alone, "{cost} bytes for three cores of {alone}");
 }
 
 #[test]
