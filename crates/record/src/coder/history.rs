@@ -1,15 +1,17 @@
 //! Codes an update's changes, and what it replaces, from what earlier updates did to the same record.
 
+use super::Tag;
 use super::authors::Authors;
 use super::counters::Context;
 use super::forms::{Cut, Hole, Template};
+use super::notes::{Key, Keys, Note, Since};
 use super::symbols::{Symbols, bit_length};
 use super::values::Column;
 use crate::merge::tag;
 use crate::shape::{ABSORBS, parse_action};
 use crate::template::{Filling, NUMBER, WORD};
 use crate::update::MAX_REPLACED;
-use crate::{Action, Change, MAX_FIELD_NAME_BYTES, MAX_FIELDS, MAX_WRITE_BYTES, Malformed, UpdateId};
+use crate::{Action, Change, MAX_FIELD_NAME_BYTES, MAX_FIELDS, MAX_WRITE_BYTES, Malformed, UpdateId, is_device_note};
 
 /// Ends each of the texts in [`Field::texts`]. No well-formed update holds it.
 const END: char = '\0';
@@ -25,6 +27,7 @@ struct Field {
     by: UpdateId,
     /// The sum of its amounts, which the next value will absorb.
     added: i64,
+    since: Since,
 }
 
 impl Field {
@@ -45,18 +48,32 @@ pub(super) struct History(Vec<Field>);
 pub(super) struct Changes<'a> {
     history: &'a mut History,
     columns: &'a mut [Column],
-    camp: u32,
+    authors: &'a mut Authors,
+    tag: Tag,
     id: UpdateId,
+    /// The update's own time and id.
+    own: Since,
     record: UpdateId,
     /// The updates that last wrote the fields that this one rewrites.
     overwritten: Vec<UpdateId>,
     /// The template of a rewritten field that has no history, and so may hold a value from the record's create.
     unknown: Option<u32>,
+    keys: Keys,
+    /// The updates that its device notes name, and that the history did not predict.
+    named: Vec<UpdateId>,
 }
 
 impl<'a> Changes<'a> {
-    pub fn new(history: &'a mut History, columns: &'a mut [Column], camp: u32, id: UpdateId, record: UpdateId) -> Self {
-        Self { history, columns, camp, id, record, overwritten: Vec::new(), unknown: None }
+    pub fn new(
+        history: &'a mut History,
+        columns: &'a mut [Column],
+        authors: &'a mut Authors,
+        tag: Tag,
+        own: Since,
+        record: UpdateId,
+    ) -> Self {
+        let (overwritten, unknown, keys, named) = Default::default();
+        Self { history, columns, authors, tag, id: own.by, own, record, overwritten, unknown, keys, named }
     }
 
     /// `number` is the template's.
@@ -67,20 +84,44 @@ impl<'a> Changes<'a> {
         template: &Template,
         given: Option<&Cut>,
     ) -> Result<Change, Malformed> {
-        let old = self.take_field(out, number, template, given)?;
-        let mut texts = match (&old, template.key) {
-            (Some(old), _) => old.key().to_owned(),
-            (None, Some(hole)) => self.filling(out, hole, given.and_then(|cut| cut.key))?,
-            (None, None) => String::new(),
+        let is_echoing = self.tag == Tag::Current && template.key.is_some();
+        let given_key = given.map(|cut| &cut.change.field[template.stem.len()..]);
+        let echoed = if is_echoing { self.keys.code_echo(out, number, given_key)?.cloned() } else { None };
+        let (old, mut texts) = match (&echoed, template.key) {
+            (Some(echoed), Some(hole)) => {
+                let rest = given_key.map(|key| Filling::Word(&key[echoed.text.len()..]));
+                let rest = if hole.is_number { String::new() } else { self.filling(out, hole, rest)? };
+                let key = [&*echoed.text, &rest].concat();
+                (self.history.find(template.stem_number, &key).map(|index| self.history.remove(out, index)), key)
+            }
+            (_, hole) => match (self.take_field(out, number, template, given)?, hole) {
+                (Some(old), _) => {
+                    let key = old.key().to_owned();
+                    (Some(old), key)
+                }
+                (None, Some(hole)) => (None, self.filling(out, hole, given.and_then(|cut| cut.key))?),
+                (None, None) => (None, String::new()),
+            },
         };
         out.channel.report("key");
         if texts.len() > MAX_FIELD_NAME_BYTES {
             return Err(Malformed);
         }
-        let field = [&*template.stem, &texts].concat().into();
+        let field: Box<str> = [&*template.stem, &texts].concat().into();
+        let is_note = is_echoing && is_device_note(&field);
+        let mut note = is_note.then(|| Note::new(echoed.as_ref().and_then(|key| key.since), self.own, self.record));
+        if is_echoing && echoed.is_none() {
+            let since = old.as_ref().map(|old| old.since);
+            self.keys.push(Key { stem: template.stem_number, text: texts.clone(), since });
+        }
         texts.push(END);
         let key_bytes = texts.len();
-        let action = self.action(out, number, template, old.as_ref(), &mut texts, given)?;
+        let action = self.action(out, number, template, (old.as_ref(), note.as_mut()), &mut texts, given)?;
+        if let Some((note, key)) = note.zip(echoed)
+            && let Some(index) = self.history.find(key.stem, &key.text)
+        {
+            self.history.0[index].since = note.said;
+        }
 
         let (mut by, mut added) = old.map_or((UpdateId::default(), 0), |old| (old.by, old.added));
         let (is_amount, mut absorbed) = (matches!(action, Action::Add(_)), 0);
@@ -94,6 +135,7 @@ impl<'a> Changes<'a> {
             texts.truncate(key_bytes);
         } else {
             match by.seq {
+                _ if is_note => {}
                 0 => self.unknown = Some(number),
                 _ => self.overwritten.push(by),
             }
@@ -101,9 +143,12 @@ impl<'a> Changes<'a> {
         }
         // A key that is removed seldom returns, and most records are never edited after their create.
         let is_worth_keeping = if template.key.is_some() { action != Action::Unset } else { self.id != self.record };
-        if is_worth_keeping {
-            self.history
-                .push(out, Field { stem: template.stem_number, template: number, texts: texts.into(), by, added })?;
+        // A note is replaced together with the value that it describes.
+        if is_worth_keeping && !is_note {
+            self.history.push(
+                out,
+                Field { stem: template.stem_number, template: number, texts: texts.into(), by, added, since: self.own },
+            )?;
         }
         Ok(Change { field, action, absorbed })
     }
@@ -145,7 +190,7 @@ impl<'a> Changes<'a> {
         out: &mut Symbols,
         number: u32,
         template: &Template,
-        old: Option<&Field>,
+        (old, mut note): (Option<&Field>, Option<&mut Note>),
         texts: &mut String,
         given: Option<&Cut>,
     ) -> Result<Action, Malformed> {
@@ -155,8 +200,10 @@ impl<'a> Changes<'a> {
         for (index, (&hole, piece)) in template.holes.iter().zip(&mut pieces).enumerate() {
             let given = given.map(|cut| cut.fillings[index]);
             let context = const { Context::named("unchanged") }.with(number).with(index as u32);
-            let text = match old_texts.next() {
-                Some(old) if out.flag(context, given.map(|filling| is_written(filling, old)))? => old.to_owned(),
+            let noted = note.as_mut().map(|note| note.code(out, self.authors, &mut self.named, hole.is_number, given));
+            let text = match (noted.transpose()?.flatten(), old_texts.next()) {
+                (Some(text), _) => text,
+                (_, Some(old)) if out.flag(context, given.map(|filling| is_written(filling, old)))? => old.to_owned(),
                 _ => self.filling(out, hole, given)?,
             };
             out.channel.report(&self.columns[hole.column as usize].label);
@@ -182,26 +229,31 @@ impl<'a> Changes<'a> {
             Some(Filling::Word(text)) => (None, Some(text)),
             None => (None, None),
         };
-        if hole.is_number { Ok(column.number(out, number)?.to_string()) } else { column.text(out, self.camp, text) }
+        if hole.is_number {
+            Ok(column.number(out, number)?.to_string())
+        } else {
+            column.text(out, self.authors.camp(), text)
+        }
     }
 
     /// Codes which of the overwritten updates are replaced, and then any others. A list that is not in order is spelt out.
-    pub fn replaces(
-        mut self,
-        out: &mut Symbols,
-        authors: &mut Authors,
-        given: Option<&[UpdateId]>,
-    ) -> Result<Vec<UpdateId>, Malformed> {
+    pub fn replaces(mut self, out: &mut Symbols, given: Option<&[UpdateId]>) -> Result<Vec<UpdateId>, Malformed> {
         self.overwritten.sort_unstable();
         self.overwritten.dedup();
         let situation = self.unknown.map_or(self.overwritten.len().min(1) as u32, |template| template + 2);
         let (context, mut replaces) = (const { Context::named("replaces") }, Vec::new());
         let is_sorted = out.flag(context.with(0), given.map(|ids| ids.is_sorted_by(|a, b| a < b)))?;
         if is_sorted {
-            let create = Some(self.record)
-                .filter(|id| self.unknown.is_some() && *id != self.id && !self.overwritten.contains(id));
+            self.named.sort_unstable();
+            self.named.dedup();
+            self.named.retain(|id| self.overwritten.binary_search(id).is_err());
+            let is_listed = |id| self.overwritten.contains(id) || self.named.contains(id);
+            let create =
+                Some(self.record).filter(|id| self.unknown.is_some() && *id != self.id && !is_listed(&self.record));
+            let named = self.named.iter().map(|&id| (id, context.with(5).with(self.unknown.is_some().into())));
             let overwritten = self.overwritten.iter().map(|&id| (id, context.with(1)));
-            for (id, context) in overwritten.chain(create.map(|id| (id, context.with(2).with(situation)))) {
+            for (id, context) in overwritten.chain(named).chain(create.map(|id| (id, context.with(2).with(situation))))
+            {
                 if out.flag(context, given.map(|ids| ids.contains(&id)))? {
                     replaces.push(id);
                 }
@@ -210,7 +262,7 @@ impl<'a> Changes<'a> {
         let others = given.map(|ids| ids.iter().copied().filter(|id| !replaces.contains(id)).collect::<Vec<_>>());
         let situation = if replaces.is_empty() && self.id != self.record { situation } else { 0 };
         for index in 0..out.count(context.with(3).with(situation), MAX_REPLACED, others.as_ref().map(Vec::len))? {
-            replaces.push(authors.reference(out, context.with(4), others.as_ref().map(|ids| ids[index]))?);
+            replaces.push(self.authors.reference(out, context.with(4), others.as_ref().map(|ids| ids[index]))?);
         }
         if is_sorted {
             replaces.sort_unstable();
@@ -230,6 +282,10 @@ fn is_written(filling: Filling, text: &str) -> bool {
 impl History {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    fn find(&self, stem: u32, key: &str) -> Option<usize> {
+        self.0.iter().rposition(|field| field.stem == stem && field.key() == key)
     }
 
     /// Forgets the oldest field if there are too many to search.

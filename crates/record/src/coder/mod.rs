@@ -1,7 +1,9 @@
-//! An adaptive range coder for batches of updates. See journal/edition-coding.md for what each part gains.
+//! An adaptive range coder for batches of updates. See journal/edition-coding.md and journal/priming-the-coder.md for
+//! what each part gains.
 //!
 //! The model starts empty, and learns field names, words and habits from the updates themselves. A batch is either a
-//! *key frame*, which decodes alone, or continues the model of the batches since the last key frame.
+//! *key frame*, which decodes alone, or continues the model of the batches since the last key frame. Only key frames are
+//! stored.
 //!
 //! Every constant, context and rule in the modules below is part of the stored format. To change one, add a new tag
 //! and keep the old model for reading. The test `stored_bytes_still_open` guards this.
@@ -14,6 +16,7 @@ mod forms;
 mod history;
 mod logistic;
 mod model;
+mod notes;
 mod spelling;
 mod symbols;
 mod tally;
@@ -27,8 +30,6 @@ use self::model::Model;
 use crate::pack::unpack_columns;
 use crate::{Malformed, Update, pack};
 
-/// The first byte of a batch from this coder. A batch of columns is a zstd frame, whose first byte is 0x28.
-const TAG: u8 = 1;
 /// The most memory that a decoder's model may take for a key frame. A handheld must have room for that.
 const MAX_KEY_FRAME_BYTES: usize = 3 << 20;
 /// The same once it is continued. It is enough for about 250,000 updates of a hundred camps.
@@ -42,33 +43,49 @@ pub enum Digests {
     Omitted,
 }
 
-/// A hash of the bytes of a batch, which include the fingerprint of the batch before. It names the state of the model.
-type Fingerprint = [u8; 8];
+/// The first byte of a batch from this coder, which names its model. A batch of columns is a zstd frame, whose first byte is 0x28.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
+enum Tag {
+    /// Earlier releases stored these.
+    WithoutNotes = 1,
+    /// It also predicts what [`notes`] does.
+    Current = 2,
+}
+
+impl From<Tag> for u8 {
+    fn from(tag: Tag) -> Self {
+        tag as u8
+    }
+}
+
+impl TryFrom<u8> for Tag {
+    type Error = Malformed;
+
+    fn try_from(byte: u8) -> Result<Self, Malformed> {
+        [Self::WithoutNotes, Self::Current].into_iter().find(|&tag| tag as u8 == byte).ok_or(Malformed)
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Header {
-    tag: u8,
+    tag: Tag,
     digests: Digests,
-    /// Missing in a key frame.
-    follows: Option<Fingerprint>,
+    /// How many batches the model has coded, modulo 256. Missing in a key frame.
+    follows: Option<u8>,
 }
 
 /// Encodes or decodes a sequence of batches. Both sides must see the same batches in the same order from a key frame.
 #[derive(Clone, Default)]
-pub struct Coder(Option<(Fingerprint, Box<Model>)>);
+pub struct Coder(Option<(u8, Box<Model>)>);
 
 /// Packs updates as a key frame, which [`crate::unpack`] opens. The limits are those of [`pack`].
 pub fn pack_adaptive<'a>(updates: impl IntoIterator<Item = &'a Update>) -> Vec<u8> {
     Coder::default().encode(updates, Digests::Kept)
 }
 
-fn fingerprint(batch: &[u8]) -> Fingerprint {
-    let hash = blake3::hash(batch);
-    std::array::from_fn(|at| hash.as_bytes()[at])
-}
-
 fn header(batch: &[u8]) -> Option<(Header, &[u8])> {
-    postcard::take_from_bytes::<Header>(batch).ok().filter(|(header, _)| header.tag == TAG)
+    postcard::take_from_bytes::<Header>(batch).ok()
 }
 
 impl Coder {
@@ -103,13 +120,14 @@ impl Coder {
         let updates: Vec<_> = updates.into_iter().collect();
         for state in self.0.take().map(Some).into_iter().chain([None]) {
             let (follows, model) = state.unzip();
-            let mut model = model.unwrap_or_else(|| Box::new(Model::new()));
+            let mut model = model.unwrap_or_else(|| Box::new(Model::new(Tag::Current)));
             let mut new_costs = costs.as_deref().cloned();
             let mut channel = Channel::encoding(new_costs.as_mut());
             if let Ok(coded) = model.code(&mut channel, digests, Some(&updates)).and_then(|_| channel.finish()) {
-                let mut batch = postcard::to_stdvec(&Header { tag: TAG, digests, follows }).expect("a header encodes");
+                let mut batch =
+                    postcard::to_stdvec(&Header { tag: model.tag(), digests, follows }).expect("a header encodes");
                 batch.extend(coded);
-                self.0 = Some((fingerprint(&batch), model));
+                self.0 = Some((follows.unwrap_or(0).wrapping_add(1), model));
                 if let Some((costs, new_costs)) = costs.take().zip(new_costs) {
                     *costs = new_costs;
                 }
@@ -124,15 +142,18 @@ impl Coder {
     pub fn decode(&mut self, batch: &[u8]) -> Result<Vec<Update>, Malformed> {
         let state = self.0.take();
         let Some((header, coded)) = header(batch) else { return unpack_columns(batch) };
-        let mut model = match (header.follows, state.filter(|(last, _)| header.follows == Some(*last))) {
-            (None, _) => Box::new(Model::new()),
+        let mut model = match (
+            header.follows,
+            state.filter(|(last, model)| header.follows == Some(*last) && header.tag == model.tag()),
+        ) {
+            (None, _) => Box::new(Model::new(header.tag)),
             (Some(_), Some((_, model))) => model,
             (Some(_), None) => return Err(Malformed),
         };
         let mut channel = Channel::decoding(coded)?;
         let updates = model.code(&mut channel, header.digests, None)?;
         channel.finish()?;
-        self.0 = Some((fingerprint(batch), model));
+        self.0 = Some((header.follows.unwrap_or(0).wrapping_add(1), model));
         Ok(updates)
     }
 }

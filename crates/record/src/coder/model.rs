@@ -7,11 +7,12 @@ use super::channel::Channel;
 use super::counters::{Context, Counters};
 use super::forms::{Cut, Forms, Habit};
 use super::history::{Changes, History};
+use super::notes::Since;
 use super::spelling::{SPELLER_BYTES, Speller};
 use super::symbols::Symbols;
 use super::tally::{Skew, Tally};
 use super::values::Column;
-use super::{Digests, MAX_KEY_FRAME_BYTES, MAX_MODEL_BYTES};
+use super::{Digests, MAX_KEY_FRAME_BYTES, MAX_MODEL_BYTES, Tag};
 use crate::shape::{EDIT, cut_target, join_target};
 use crate::{Action, DeviceId, Digest, MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, RecordId, Target, Update};
 
@@ -24,6 +25,7 @@ pub(super) struct Model {
     /// The most memory that it may take by the end of the next batch, and how much of that is left.
     limit: usize,
     room: usize,
+    tag: Tag,
     tables: Tables,
 }
 
@@ -47,9 +49,13 @@ struct Records {
 }
 
 impl Model {
-    pub fn new() -> Self {
+    pub fn new(tag: Tag) -> Self {
         let (limit, room) = (MAX_KEY_FRAME_BYTES, MAX_KEY_FRAME_BYTES - SPELLER_BYTES - 4 * COUNTERS);
-        Self { counters: Counters::new(COUNTERS), speller: Speller::new(), limit, room, tables: Tables::default() }
+        Self { counters: Counters::new(COUNTERS), speller: Speller::new(), limit, room, tag, tables: Tables::default() }
+    }
+
+    pub fn tag(&self) -> Tag {
+        self.tag
     }
 
     pub fn bytes(&self) -> usize {
@@ -67,7 +73,7 @@ impl Model {
             &mut Symbols { channel, counters: &mut self.counters, speller: &mut self.speller, room: &mut self.room };
         let (mut updates, mut weight) = (Vec::new(), 0);
         for index in 0..out.count(const { Context::named("updates") }, MAX_PACKED, given.map(<[_]>::len))? {
-            let update = self.tables.update(out, digests, given.map(|updates| &updates[index..]))?;
+            let update = self.tables.update(out, self.tag, digests, given.map(|updates| &updates[index..]))?;
             weight += update.weight();
             // The encoder has made the update just as a decoder will, so it cannot write bytes that say something else.
             let is_exact = given.is_none_or(|given| update.is_copy_of(given[index]));
@@ -85,7 +91,13 @@ impl Model {
 
 impl Tables {
     /// Codes the first of `ahead`.
-    fn update(&mut self, out: &mut Symbols, digests: Digests, ahead: Option<&[&Update]>) -> Result<Update, Malformed> {
+    fn update(
+        &mut self,
+        out: &mut Symbols,
+        tag: Tag,
+        digests: Digests,
+        ahead: Option<&[&Update]>,
+    ) -> Result<Update, Malformed> {
         let given = ahead.map(|ahead| ahead[0]);
         let (id, at) = self.authors.code(out, ahead)?;
         let (habit, last_edited) = self.habits.entry(id.writer.device).or_default();
@@ -110,7 +122,7 @@ impl Tables {
         let record = if let Target::Edit(record) = target { record } else { id };
         let mut created = History::default();
         let history = edited.map_or(&mut created, |number| &mut self.records.histories[number as usize].1);
-        let mut coder = Changes::new(history, &mut self.columns, self.authors.camp(), id, record);
+        let mut coder = Changes::new(history, &mut self.columns, &mut self.authors, tag, Since { at, by: id }, record);
         let (mut changes, mut bytes) = (Vec::with_capacity(templates.len()), 0);
         for (index, &number) in templates.iter().enumerate() {
             let change =
@@ -121,7 +133,7 @@ impl Tables {
             }
             changes.push(change);
         }
-        let replaces = coder.replaces(out, &mut self.authors, given.map(|update| &*update.replaces))?;
+        let replaces = coder.replaces(out, given.map(|update| &*update.replaces))?;
         if !created.is_empty() {
             let number = self.records.number(out, id)?;
             self.records.histories[number as usize].1 = created;

@@ -141,18 +141,76 @@ fn too_much_new_text_is_packed_as_columns() {
     assert_eq!(pack_adaptive(&batch), pack(batch.iter()));
 }
 
-/// The fixture was written when the format was made. If this fails, a change to the model needs a new tag.
+/// Each fixture was written when its tag was made. If this fails, a change to the model needs a new tag.
 #[test]
 fn stored_bytes_still_open() {
     let _lock = sharing_memory();
-    let stored: Vec<(Vec<u8>, [u8; 32])> = postcard::from_bytes(include_bytes!("tag-1.bin")).unwrap();
-    let [mut encoder, mut decoder] = <[Coder; 2]>::default();
-    assert_eq!(stored.len(), 3);
-    for (bytes, hash) in stored {
-        let updates = decoder.decode(&bytes).unwrap();
-        assert_eq!(blake3::hash(&postcard::to_stdvec(&updates).unwrap()), hash);
-        assert_eq!(encoder.encode(&updates, Digests::Kept), bytes);
+    for (fixture, is_current) in [(&include_bytes!("tag-1.bin")[..], false), (include_bytes!("tag-2.bin"), true)] {
+        let stored: Vec<(Vec<u8>, [u8; 32])> = postcard::from_bytes(fixture).unwrap();
+        let [mut encoder, mut decoder] = <[Coder; 2]>::default();
+        assert_eq!(stored.len(), 3);
+        for (number, (mut bytes, hash)) in (0..).zip(stored) {
+            // Continued batches never reach a disk. They used to name the batch before by 8 bytes of its hash.
+            if !is_current && number > 0 {
+                bytes.splice(3..11, [number]);
+            }
+            let updates = decoder.decode(&bytes).unwrap();
+            assert_eq!(blake3::hash(&postcard::to_stdvec(&updates).unwrap()), hash);
+            // A model goes on with the tag of its key frame.
+            if is_current || number > 0 {
+                assert_eq!(encoder.encode(&updates, Digests::Kept), bytes);
+            }
+            encoder = decoder.clone();
+        }
     }
+}
+
+/// Edits that check 40 guests in, and then move each of them twice. A move may carry its device's note of the check-in.
+fn moves(with_notes: bool) -> Vec<Update> {
+    let id = |step: u32| UpdateId { writer: Writer { device: DeviceId(step % 3), incarnation: 77 }, seq: 1 + step / 3 };
+    let at = |step: u32| 1_800_000_000 + i64::from(step * step);
+    let edit = |step: u32| {
+        let (guest, key) = (step % 40, step % 40 * 7919 % 10_000);
+        let value = (format!("guest/{key}"), json!({"bed": step, "name": format!("Guest {guest}")}));
+        let note = (format!("of/{key}/since{DEVICE_NOTE}"), json!({"at": at(guest), "by": id(guest)}));
+        let update = setting(1, [value].into_iter().chain((with_notes && step >= 40).then_some(note)));
+        let (target, replaces) = (Target::Edit(id(3000)), Vec::from_iter(step.checked_sub(40).map(id)));
+        Update { id: id(step), at: Timestamp(at(step)), target, replaces, ..update }
+    };
+    (0..120).map(edit).collect()
+}
+
+#[test]
+fn a_note_of_a_check_in_that_the_model_has_seen_costs_next_to_nothing() {
+    let _lock = sharing_memory();
+    let [without, with] = [false, true].map(|with_notes| pack_adaptive(&moves(with_notes)));
+    assert_eq!(unpack(&with).unwrap(), moves(true));
+    assert!(with.len() < without.len() + 80, "80 notes took {} bytes", with.len() - without.len());
+}
+
+/// Notes that name unknown updates, or whose texts only look like ids.
+fn odd_notes() -> Vec<Update> {
+    let values = [
+        json!({"at": u64::MAX, "by": "1-0000004d-1"}),
+        json!({"at": 0, "by": "0-0000004d-1001"}),
+        json!({"at": -5, "by": "01-4D-+1"}),
+        json!(["9-ffffffff-4294967295", "9-ffffffff-4294967295", "1-00000000-0", ""]),
+    ];
+    let mut updates = moves(true).split_off(50);
+    for (update, value) in updates.iter_mut().zip(values.iter().cycle()).step_by(3) {
+        update.changes[1].action = Action::Set(Json::new(value));
+    }
+    let fields = ["a/1", "a/x", "a/x/y", "b/1", "b/x", "b/x/", "b/x/~device", "c/1/2", "~spared/~device"];
+    updates.push(setting(1, fields.map(|field| (field.into(), values[0].clone()))));
+    updates
+}
+
+#[test]
+fn odd_notes_and_keys_that_echo_others_come_back() {
+    let _lock = sharing_memory();
+    let packed = pack_adaptive(&odd_notes());
+    assert_eq!(Coder::digests_of(&packed), Some(Digests::Kept), "it fell back to columns");
+    assert_eq!(unpack(&packed).unwrap(), odd_notes());
 }
 
 #[test]
@@ -162,7 +220,10 @@ fn damaged_and_random_bytes_are_refused_or_well_formed_in_bounded_memory() {
     let seeds = std::env::var("FLOODLINE_FUZZ_SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         let (mut traffic, [mut encoder, mut primed]) = (Traffic::new(seed), <[Coder; 2]>::default());
-        let batches = [30, 6].map(|each| encoder.encode(&traffic.batch(each), Digests::Omitted));
+        let batches = [30, 6].map(|each| {
+            let notes = odd_notes().into_iter().take(each * (seed as usize % 2));
+            encoder.encode(&Vec::from_iter(notes.chain(traffic.batch(each))), Digests::Omitted)
+        });
         primed.decode(&batches[0]).unwrap();
         for round in 0..150 {
             let mut bytes = batches[round % 2].clone();
