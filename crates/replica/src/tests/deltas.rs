@@ -45,20 +45,17 @@ fn workers_code_large_deltas_at_both_ends() {
         (0..520).for_each(|age| last = Some(bed.create(0, json!({"age": age}))));
         bed.devices[0].seal_all();
     }
-    let queues = [0, 1].map(|device| {
-        let (queue, queued) = mpsc::channel();
-        bed.devices[device].cx.workers = Workers::new(move |work| queue.send(work).unwrap());
-        queued
-    });
-    let (contact, mut jobs) = (bed.connect(1, 0), [0; 2]);
+    let ((queue, queued), (counter, counted)) = (mpsc::channel(), mpsc::channel());
+    bed.devices[0].cx.workers = Workers::new(move |work| queue.send(work).unwrap());
+    // The testbed waits for a receiver's workers, so those have to work at once.
+    bed.devices[1].cx.workers = Workers::new(move |work| counter.send(work()).unwrap());
+    let (contact, mut coded) = (bed.connect(1, 0), 0);
     for _ in 0..40 {
         bed.run(contact, Millis(200), |_| false);
-        for (queued, jobs) in queues.iter().zip(&mut jobs) {
-            *jobs += queued.try_iter().map(|work| work()).count();
-        }
+        coded += queued.try_iter().map(|work| work()).count();
     }
     // Restoring a delta gives its updates, so its segment is not decoded again.
-    assert_eq!(jobs, [3, 3]);
+    assert_eq!([coded, counted.try_iter().count()], [3, 3]);
     assert!(bed.devices[1].log.heads().has(last.unwrap()));
 }
 
