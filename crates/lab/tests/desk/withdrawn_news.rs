@@ -10,6 +10,8 @@ const RULED_OUT: &str = "ruled out as somebody else. If the family was told";
 /// Staff are alerted on every page, read these words on the card, and are then left in peace.
 #[track_caller]
 fn is_told(laptop: &Laptop, words: &str) {
+    // An open card shows a confirmed match as it is now, which can be a moment before the search has raised its alert.
+    laptop.comes_to_say("/news", NAME);
     laptop.comes_to_say("/waiting", words);
     assert!(laptop.page("/news").source.contains(NAME));
     let card = laptop.page("/waiting").parts("section").find(|it| it.text().contains(words)).unwrap();
