@@ -52,14 +52,13 @@ The target is 1.10 times the limit and 8 hours late. The best run gave 1.38 and 
 The median find was only 0.04 hours late, so the delay is in a minority of finds, and it falls with the bytes that each update costs: 44, 35 and 26 in the three rows.
 The likely cause is that some passes after a link are full of small cores, each with its own signatures. It was not traced find by find, and the scaled scenario was not run without links, so the shares of cores, of the pause and of the scaling are not known.
 
-## An open fault
+## Texts went round the budget
 
-`half_of_a_budget_is_kept_for_names_and_a_restart_does_not_renew_it` fails. Bundles stop at half the budget, but each text still crosses, and the link is closed when the budget is spent. Its second part, on restarts, has therefore never run.
-The bytes are counted as `lookups` while no ask is up, which points to the second copies of `custody/copies`: the test's shelter is alone, so its writes are on too few disks. With the texts written in the other camp, the link was dropped too.
+Bundles stopped at half the budget, but each text still crossed, until the link was closed. A shelter that is alone in its camp has its writes on too few disks, so `custody/copies` sent each one whole to the only peer that it had.
+A thrifty link now takes no such copies. A headquarters sends none either, since it cannot tell which of its peers are metered.
 
 ## What to do next
 
-1. Decide whether second copies may use the half of a budget that is kept for names. If not, have `custody/copies` pass over a thrifty exchange.
 2. Make a small core cheaper, and then run `fork --linked 33` at full size with pauses of 30 and 60 minutes, and without links.
 3. Trace the late finds, to confirm the cause above.
 4. A headquarters' receipts go to every peer whenever they change, and it hears every dialler's beacon. Both grow with the square of the fleet.

@@ -378,7 +378,9 @@ impl Replica {
             (is_absent, hub.health_check.stalled.contains(&id), !hub.is_keeper(id), !it.holds_data, it.room)
         });
         let has_stayed = |id| self.links.get(id).is_some_and(|link| self.cx.now - link.opened >= STAYS_AFTER);
-        let others = self.exchanges.iter().filter(|&(id, other)| other.bond == Bond::Far && has_stayed(id));
+        // A headquarters cannot tell which of its links are metered, so it sends a text only if the peer takes its offer.
+        let takes_copies = |it: &Exchange| it.bond == Bond::Far && !it.is_thrifty && !self.districts.is_headquarters();
+        let others = self.exchanges.iter().filter(|&(id, other)| takes_copies(other) && has_stayed(id));
         let links = members.into_iter().map(|(id, _)| id).chain(others.map(|(&id, _)| id));
         let peers = links.filter(|&link| self.links.has_compared_memberships(link)).filter_map(|link| {
             let peer = self.links.peer(link)?;
