@@ -43,6 +43,19 @@ struct Progress {
     through: Option<RecordId>,
 }
 
+impl Progress {
+    fn load(disk: &dyn Disk) -> Self {
+        let mut progress: Self = disk.load(Table::State, PROGRESS).unwrap_or_default();
+        progress.to.merge(&progress.from);
+        progress
+    }
+
+    /// The row leaves out the entries that `to` shares with `from`, which are nearly all.
+    fn save(&self, disk: &mut dyn Disk) {
+        disk.save(Table::State, PROGRESS, &(&self.from, self.to.beyond(&self.from), self.through));
+    }
+}
+
 pub(super) struct Records {
     role: Role,
     device: DeviceId,
@@ -70,7 +83,7 @@ fn open_row<'a, 'u>(row: &'a [u8], updates: impl Iterator<Item = &'u Arc<Update>
 impl Records {
     /// Also returns the updates that have come since the present batch was begun.
     pub fn open(disk: &dyn Disk, log: &Log, role: Role, device: DeviceId) -> (Self, Vec<Update>) {
-        let progress: Progress = disk.load(Table::State, PROGRESS).unwrap_or_default();
+        let progress = Progress::load(disk);
         const SURE: &str = "the index is folded whenever the log comes to doubt an update";
         let recent = log.since(disk, &progress.to, |_| true).expect(SURE);
         let mut folding = Batch::new();
@@ -213,7 +226,7 @@ impl Records {
         assert!(self.is_between_batches() && self.folding.is_empty());
         (self.folding, self.gathered_count) = (std::mem::take(&mut self.gathered), 0);
         self.progress.to = vector.clone();
-        disk.save(Table::State, PROGRESS, &self.progress);
+        self.progress.save(disk);
     }
 
     /// Folds a few rows, in key order, which the disk likes.
@@ -239,7 +252,7 @@ impl Records {
         if self.folding.is_empty() {
             (self.progress.from, self.progress.through) = (self.progress.to.clone(), None);
         }
-        disk.save(Table::State, PROGRESS, &self.progress);
+        self.progress.save(disk);
     }
 
     /// A small device's index has only what fits. A row that cannot be brought up to date must go.
@@ -271,7 +284,7 @@ impl Records {
         self.progress = Progress { from: log.vector().clone(), to: log.vector().clone(), through: None };
         disk.clear(Table::Records, &[]);
         disk.save(Table::State, UNKNOWABLE, &self.unknowable);
-        disk.save(Table::State, PROGRESS, &self.progress);
+        self.progress.save(disk);
     }
 
     /// Forgets the records that have been quiet for longest, until the rest take `bytes`.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use floodline_context::version::Stream;
 use floodline_record::{DeviceId, Timestamp};
 
 /// Clocks that differ by less than this are not called wrong.
@@ -22,6 +23,17 @@ pub(super) fn next_date(before: Timestamp, write: Timestamp, is_the_hubs: bool) 
         return write;
     }
     std::cmp::max_by_key(before, write, |&at| (rank(at), at))
+}
+
+/// Every start of a hub is a stream, and only its latest says how old its news is. So this keeps each hub's two latest
+/// dates, since a clock may yet correct one, and one undated stream, which shows that its clock has been wrong.
+pub fn keep_latest_dates(dates: &mut BTreeMap<Stream, Timestamp>) {
+    let mut latest_first = Vec::from_iter(std::mem::take(dates));
+    latest_first.sort_by_key(|&(stream, at)| (stream.0.device, at == UNDATED, std::cmp::Reverse(at)));
+    let group = |&(stream, at): &(Stream, Timestamp)| (stream.0.device, at == UNDATED);
+    for alike in latest_first.chunk_by(|one, next| group(one) == group(next)) {
+        dates.extend(alike.iter().copied().take(if alike[0].1 == UNDATED { 1 } else { 2 }));
+    }
 }
 
 pub(super) struct Written {
@@ -60,6 +72,15 @@ mod tests {
         assert_eq!(date(&[(2, NOW), (1, 5)]), Timestamp(5));
         assert_eq!(date(&[(1, 2 * NOW), (1, NOW)]), Timestamp(NOW));
         assert_eq!(next_date(Timestamp(2 * NOW), Timestamp(NOW), true), Timestamp(NOW));
+    }
+
+    #[test]
+    fn each_hub_keeps_its_latest_dates_and_the_mark_of_a_wrong_clock() {
+        let stream = |device, incarnation| Stream(floodline_record::Writer { device: DeviceId(device), incarnation });
+        let starts = [30, -1, 50, 10, -1, 40].into_iter().zip(0..).map(|(at, n)| (stream(1, n), Timestamp(at)));
+        let mut dates = BTreeMap::from_iter(starts.chain([(stream(2, 0), Timestamp(5))]));
+        keep_latest_dates(&mut dates);
+        assert_eq!(Vec::from_iter(dates.values().map(|at| at.0)), [-1, 50, 40, 5]);
     }
 
     #[test]

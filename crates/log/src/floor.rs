@@ -22,9 +22,19 @@ pub struct Base {
     pub early: BTreeSet<RecordId>,
     /// Records that it has an edit to, though the create is above it. To whoever carries on from it, they are early.
     undercut: BTreeSet<RecordId>,
-    /// Stored and sent after the rest, and only if there are any. See `trailing_cuts`.
     #[serde(skip)]
     cuts: Cuts,
+    /// The few entries of `vector` that imply the rest, if they are known. Without them, every stream that there has ever
+    /// been would be in the log's frontier after each start, and so among the dependencies of the next write.
+    #[serde(skip)]
+    frontier: Option<VersionVector>,
+}
+
+/// The parts of a [`Base`] that earlier releases lacked. They are stored and sent after the rest.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BaseTrailer {
+    cuts: Cuts,
+    frontier: Trailing<VersionVector>,
 }
 
 impl Base {
@@ -32,19 +42,38 @@ impl Base {
         self.writers.may_have(id) || self.early.contains(&id) || self.undercut.contains(&id)
     }
 
-    pub fn trailing_cuts(&self) -> Trailing<Box<Cuts>> {
-        Trailing((!self.cuts.is_empty()).then(|| Box::new(self.cuts.clone())))
+    pub fn trailer(&self) -> Trailing<Box<BaseTrailer>> {
+        Trailing(Some(Box::new(BaseTrailer { cuts: self.cuts.clone(), frontier: Trailing(self.frontier.clone()) })))
     }
 
-    pub fn with_cuts((base, cuts): (Self, Trailing<Box<Cuts>>)) -> Self {
-        Self { cuts: *cuts.0.unwrap_or_default(), ..base }
+    pub fn with_trailer((base, trailer): (Self, Trailing<Box<BaseTrailer>>)) -> Self {
+        let BaseTrailer { cuts, frontier } = *trailer.0.unwrap_or_default();
+        Self { cuts, frontier: frontier.0.filter(|it| base.vector.covers(it)), ..base }
+    }
+
+    fn frontier(&self) -> &VersionVector {
+        self.frontier.as_ref().unwrap_or(&self.vector)
+    }
+
+    /// Adds this base to the `frontier` of a log that has `vector`.
+    fn extend_frontier(&self, frontier: &mut VersionVector, vector: &VersionVector) {
+        if !vector.covers(&self.vector) {
+            frontier.retain(|stream, n| n > self.vector.get(stream));
+            frontier.merge(self.frontier());
+        }
     }
 
     fn add(&mut self, item_row: ItemRow) {
         if let Some(cut) = item_row.cut() {
             self.cuts.add(item_row.item.span, &item_row.item.needs, cut, |_| false);
         }
-        self.vector.raise(item_row.item.span.stream, item_row.item.span.last);
+        let Item { span, needs, .. } = &item_row.item;
+        if !self.vector.has(*span) {
+            let frontier = self.frontier.get_or_insert_with(|| self.vector.clone());
+            frontier.retain(|stream, n| n > needs.get(stream));
+            frontier.raise(span.stream, span.last);
+            self.vector.raise(span.stream, span.last);
+        }
         self.writers.heads.merge(&item_row.heads);
         self.early.extend(item_row.early);
     }
@@ -56,8 +85,11 @@ impl Log {
     }
 
     pub(super) fn stand_on(&mut self, base: Base) {
-        self.frontier.merge(&base.vector.beyond(&self.vector));
-        self.basis.merge(&base.vector.beyond(&self.vector));
+        base.extend_frontier(&mut self.frontier, &self.vector);
+        base.extend_frontier(&mut self.basis, &self.vector);
+        let mut frontier = self.floor.frontier().clone();
+        base.extend_frontier(&mut frontier, &self.floor.vector);
+        self.floor.frontier = Some(frontier);
         self.vector.merge(&base.vector);
         self.writers.merge(&base.writers);
         self.early.extend(&base.early);
@@ -77,7 +109,7 @@ impl Log {
             self.floor.writers.forget_old(&mut self.writers, own);
         }
         self.floor.undercut.retain(|&record| !self.floor.writers.may_have(record));
-        disk.save(Table::State, KEY, &(&self.floor, self.floor.trailing_cuts()));
+        disk.save(Table::State, KEY, &(&self.floor, self.floor.trailer()));
     }
 
     /// Carries on from a peer's base, without the summaries below it.
@@ -225,5 +257,63 @@ impl Log {
             self.forget(offset);
         }
         self.close_segments();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_context::rows::encode;
+    use floodline_context::version::Stream;
+    use floodline_disk::MemoryDisk;
+    use floodline_record::{DeviceId, Writer};
+
+    use super::*;
+
+    fn stream(incarnation: u32) -> Stream {
+        Stream(Writer { device: DeviceId(1), incarnation })
+    }
+
+    fn at_first(starts: impl IntoIterator<Item = u32>) -> VersionVector {
+        starts.into_iter().map(|start| (stream(start), 1)).collect()
+    }
+
+    /// A hub has started so many times, and has placed one write each time.
+    fn base_after(starts: u32) -> Base {
+        let mut base = Base::default();
+        for start in 0..starts {
+            let item = Item {
+                span: Span { stream: stream(start), first: 1, last: 1 },
+                needs: at_first(start.checked_sub(1)),
+                sealed: true,
+                bytes: 0,
+                new_from: 1,
+                repeats: Vec::new(),
+                written: Default::default(),
+                own: false,
+                vouchers: None,
+            };
+            base.add(ItemRow { item, heads: Default::default(), early: Vec::new(), overlap: Trailing(None) });
+        }
+        base
+    }
+
+    #[test]
+    fn ended_streams_stay_out_of_the_frontier_through_skips_and_restarts() {
+        let (mut disk, mut log) = (MemoryDisk::new(1 << 20), Log::default());
+        for starts in [20, 50] {
+            let base = base_after(starts);
+            log.skip_to(&mut disk, Base::with_trailer(decode(&encode(&(&base, base.trailer()))).unwrap()));
+            for log in [&log, &Log::open(&disk)] {
+                assert_eq!(log.vector(), &at_first(0..starts));
+                assert_eq!([log.frontier(), log.basis()], [&at_first([starts - 1]); 2]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_floor_of_an_earlier_release_has_every_stream_in_its_frontier() {
+        let mut disk = MemoryDisk::new(1 << 20);
+        disk.save(Table::State, KEY, &base_after(20));
+        assert_eq!(Log::open(&disk).frontier(), &at_first(0..20));
     }
 }

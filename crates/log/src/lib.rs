@@ -45,11 +45,11 @@ pub use self::advice::needing_advice;
 pub use self::checkpoints::Checkpoints;
 pub use self::cores::may_vouch;
 pub use self::cuts::Cuts;
-pub use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
+pub use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future, keep_latest_dates};
 use self::dates::{Written, date_of, next_date};
 pub use self::deltas::{Deltas, delta_header};
 pub use self::entry::{Chain, Entry, Handed, PreviousHash, Proof, StreamProof, Write};
-pub use self::floor::Base;
+pub use self::floor::{Base, BaseTrailer};
 pub use self::form::Form;
 pub use self::lane::Lane;
 pub use self::opening::{Opened, Opening};
@@ -199,7 +199,7 @@ impl Log {
 
     pub fn open(disk: &dyn Disk) -> Self {
         let mut log = Self::default();
-        log.stand_on(disk.load(Table::State, floor::KEY).map(Base::with_cuts).unwrap_or_default());
+        log.stand_on(disk.load(Table::State, floor::KEY).map(Base::with_trailer).unwrap_or_default());
         disk.each(Table::Items, &[], |key, item_row: ItemRow| log.remember(number_in(key), item_row));
         disk.each(Table::Loose, &[], |_, entry: Entry| _ = log.loose.insert(entry.write.update.id, entry.position));
         log

@@ -25,7 +25,7 @@ use crate::districts::{Affiliation, Routes};
 use crate::encounters::Gossip;
 use crate::gossip::state::{Notice, Versions};
 use crate::index::Match;
-use crate::log::{Base, Cuts, Entry, Handed, Omitted};
+use crate::log::{Base, BaseTrailer, Entry, Handed, Omitted};
 use crate::log::{forks, write_proofs};
 use crate::member::{Edits, Tail};
 use crate::membership::own_revocation::Proof;
@@ -200,7 +200,7 @@ pub(crate) enum SyncMessage {
     /// I have sent all the summaries and notices that you lacked when we met.
     Drained,
     /// Carry on from here. All below it is safe elsewhere, but for these holes.
-    Base(Box<Base>, Vec<Span>, Trailing<Box<Cuts>>),
+    Base(Box<Base>, Vec<Span>, Trailing<Box<BaseTrailer>>),
     Entry(Box<Entry>),
     /// The hub has sealed up to here, and its keepers should make the same segments.
     Sealed(VersionVector),

@@ -150,9 +150,13 @@ impl Cache {
         if refresh.afresh {
             self.cut.vector = VersionVector::default();
         }
+        let dates = self.cut.written.len();
         for (stream, n, written) in refresh.grown {
             self.cut.vector.raise(stream, n);
             self.cut.written.insert(stream, written);
+        }
+        if self.cut.written.len() > dates {
+            floodline_log::keep_latest_dates(&mut self.cut.written);
         }
         (self.cut.frontier, self.cut.witnesses) = (refresh.frontier, refresh.witnesses);
         self.cut.heads.merge(&refresh.heads);

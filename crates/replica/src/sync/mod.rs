@@ -648,7 +648,7 @@ impl Replica {
                 self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);
                 election::reconsider(&mut self.cx);
             }
-            SyncMessage::Base(base, holes, cuts) => self.take_base(id, Base::with_cuts((*base, cuts)), &holes)?,
+            SyncMessage::Base(base, holes, rest) => self.take_base(id, Base::with_trailer((*base, rest)), &holes)?,
             SyncMessage::Entry(mut entry) => self.take_entry(id, &mut entry)?,
             SyncMessage::Sealed(through) if self.links.upstream == Some(id) => self.seal(&through),
             SyncMessage::Sealed(_) => return Err(Fault::OutOfTurn),

@@ -418,8 +418,8 @@ impl Replica {
                 let base = self.log.base_before(&*self.cx.disk, end);
                 sent.merge(&base.vector);
                 self.exchanges.entry(id).and_modify(|exchange| exchange.has_holes |= !holes.is_empty());
-                let cuts = base.trailing_cuts();
-                self.send(id, SyncMessage::Base(Box::new(base), holes, cuts));
+                let trailer = base.trailer();
+                self.send(id, SyncMessage::Base(Box::new(base), holes, trailer));
             } else if must_skip && self.exchanges[&id].is_with_a_walker() {
                 // The peer can neither follow this log nor skip, and may have no other source.
                 self.transit.needs.note_stall(self.cx.now);
