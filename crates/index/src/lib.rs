@@ -23,7 +23,7 @@ use floodline_fleet::Role;
 use floodline_log::{Log, Segment};
 use floodline_membership::Membership;
 use floodline_names::{Likeness, Mention, NameIndex};
-use floodline_record::{DeviceId, Field, GUEST, Record, RecordId, Slot, Update};
+use floodline_record::{DeviceId, Excerpt, Field, GUEST, Record, RecordId, Slot, Update};
 use serde::{Deserialize, Serialize};
 
 pub use self::ahead::SearchAhead;
@@ -478,18 +478,26 @@ impl Index {
         id: RecordId,
         fields: &BTreeSet<String>,
     ) -> BTreeMap<String, (Option<Record>, bool)> {
-        match self.showable(disk, log, id) {
-            Some(whole) if whole.fields.len() > MAX_UNABRIDGED_FIELDS => {
-                let (all_fields, headlines) = (whole.fields.len(), Headlines::new(whole));
-                let cut = |field: &String| {
-                    let copy = headlines.of(field);
-                    let is_abridged = copy.fields.len() < all_fields;
-                    (field.clone(), (Some(copy), is_abridged))
-                };
-                fields.iter().map(cut).collect()
+        let alike =
+            |whole: Option<Record>| fields.iter().map(|field| (field.clone(), (whole.clone(), false))).collect();
+        let cut = |excerpt: Excerpt| {
+            let all_fields = excerpt.field_count();
+            if !self.is_complete() {
+                self.subjects(disk, log, &excerpt.record)?;
             }
-            whole => fields.iter().map(|field| (field.clone(), (whole.clone(), false))).collect(),
-        }
+            if all_fields <= MAX_UNABRIDGED_FIELDS {
+                let is_whole = excerpt.record.fields.len() == all_fields;
+                return Some(alike(if is_whole { Some(excerpt.record) } else { self.get(disk, id) }));
+            }
+            let headlines = Headlines::new(excerpt);
+            let of_field = |field: &String| {
+                let copy = headlines.of(field);
+                let is_abridged = copy.fields.len() < all_fields;
+                (field.clone(), (Some(copy), is_abridged))
+            };
+            Some(fields.iter().map(of_field).collect())
+        };
+        self.records.excerpt(disk, id, headline::needed_for(fields), cut).unwrap_or_else(|| alike(None))
     }
 
     /// A page of records, and where the next one starts.

@@ -63,8 +63,16 @@ fn hour(now: Millis) -> u32 {
 
 /// A [`Row`], with only as much of its record decoded as those updates need.
 fn open_row<'a, 'u>(row: &'a [u8], updates: impl Iterator<Item = &'u Arc<Update>>) -> Option<(u32, Excerpt<'a>)> {
+    open_row_with(row, updates, |_| false)
+}
+
+fn open_row_with<'a, 'u>(
+    row: &'a [u8],
+    updates: impl Iterator<Item = &'u Arc<Update>>,
+    is_wanted: impl Fn(&[u8]) -> bool,
+) -> Option<(u32, Excerpt<'a>)> {
     let (hour, record) = postcard::take_from_bytes(row).ok()?;
-    Some((hour, Excerpt::open(record, updates.map(Arc::as_ref))?))
+    Some((hour, Excerpt::open_with(record, updates.map(Arc::as_ref), is_wanted)?))
 }
 
 impl Records {
@@ -194,6 +202,26 @@ impl Records {
 
     pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
         self.with_unfolded(id, Self::row(disk, id).map(|(_, record)| record))
+    }
+
+    /// As `get`, but it need decode only the fields that are wanted.
+    pub fn excerpt<T>(
+        &self,
+        disk: &dyn Disk,
+        id: RecordId,
+        is_wanted: impl Fn(&[u8]) -> bool,
+        read: impl FnOnce(Excerpt) -> Option<T>,
+    ) -> Option<T> {
+        let Some(row) = disk.get(Table::Records, &id.to_key()) else {
+            return read(self.with_unfolded(id, None)?.into());
+        };
+        let unfolded = || [&self.folding, &self.gathered].into_iter().filter_map(|batch| batch.get(&id)).flatten();
+        let Some((_, mut excerpt)) = open_row_with(&row, unfolded(), is_wanted) else {
+            disk.report_undecodable(Table::Records, &id.to_key());
+            return None;
+        };
+        unfolded().for_each(|update| excerpt.record.apply(update));
+        read(excerpt)
     }
 
     fn with_unfolded(&self, id: RecordId, folded: Option<Record>) -> Option<Record> {

@@ -2,6 +2,9 @@
 //!
 //! A core has neither its writers' signatures nor its bodies' digests, so a body that is fetched brings this.
 
+use std::sync::Arc;
+
+use floodline_context::Checks;
 use floodline_context::rows::{Rows, encode};
 use floodline_context::version::Position;
 use floodline_disk::{Disk, Table};
@@ -33,12 +36,26 @@ fn head_of<'a>(run: &Proof, first: &Update, rest: impl IntoIterator<Item = &'a U
     rest.into_iter().fold(run.before.written(first), |head, it| head.as_previous().written(it))
 }
 
+/// Every holder of a segment makes the same proofs from it, so replicas in one process code each once between them.
+fn packed(checks: &Checks, updates: &[&Update]) -> Vec<u8> {
+    let pack = || pack_adaptive(updates.iter().copied());
+    if !checks.is_shared() {
+        return pack();
+    }
+    let input = [&b"packed run"[..], &encode(updates)];
+    Vec::clone(&checks.recall(&input).unwrap_or_else(|| checks.remember(&input, pack())))
+}
+
+fn unpacked(checks: &Checks, packed: &[u8]) -> Option<Arc<Vec<Update>>> {
+    checks.once(&[b"run", packed], || unpack(packed)).ok()
+}
+
 impl WriterProof {
     fn new(membership: &Membership, updates: &[&Update], run: Proof) -> Self {
         let device = updates[0].id.writer.device;
         let certificate = membership.certificate(device).filter(|_| !membership.is_founder(device)).cloned();
         let run = Proof { signature: run.signature.without_names(), ..run };
-        Self { packed: pack_adaptive(updates.iter().copied()), run, certificate }
+        Self { packed: packed(&membership.checks, updates), run, certificate }
     }
 
     pub fn of_write(membership: &Membership, write: &Write) -> Self {
@@ -71,7 +88,7 @@ impl WriterProof {
 
     /// The update, if its writer signed it.
     pub fn verify(&self, membership: &Membership) -> Option<Update> {
-        let updates = membership.checks.once(&[b"run", &self.packed], || unpack(&self.packed)).ok()?;
+        let updates = unpacked(&membership.checks, &self.packed)?;
         let ((first, rest), last) = (updates.split_first()?, updates.last()?.id);
         let is_signed_with = |key: PublicKey| {
             let check = || {
@@ -106,7 +123,7 @@ impl Log {
         if sealed.is_some_and(|sealed| sealed.runs.iter().any(|run| run.signature.bare == proof.run.signature.bare)) {
             return None;
         }
-        Some((unpack(&proof.packed).ok()?.last()?.id, proof.run.signature.without_names()))
+        Some((unpacked(&self.checks, &proof.packed)?.last()?.id, proof.run.signature.without_names()))
     }
 
     /// The proof of the update at a position of a camp's stream, if the log retains it. It ends at the first of the

@@ -1,8 +1,10 @@
 //! A record's fields as they are stored. Most values were written by the same update as the one
 //! before, and leaving that unsaid makes a typical record a quarter smaller.
 
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serializer};
+use std::fmt::{self, Formatter};
+
+use serde::de::{DeserializeSeed, Error, SeqAccess, Visitor};
+use serde::{Deserializer, Serializer};
 
 use crate::{Field, Fields, Slot, Timestamp, UpdateId, Value};
 
@@ -20,13 +22,14 @@ pub(crate) fn store<'a>(name: &'a str, field: &'a Field, last: &mut Author) -> S
     (name, field.added, values.collect())
 }
 
-/// Nothing if the record's first value has no author.
+/// Nothing if it is the record's first value, and has no author.
+fn attribute((author, slot, absorbed): (Author, Slot, i64), last: &mut Author) -> Option<Value> {
+    *last = author.or(*last);
+    last.map(|(by, at)| Value { by, at, slot, absorbed })
+}
+
 pub(crate) fn load((name, added, stored): Stored<Box<str>, Slot>, last: &mut Author) -> Option<(Box<str>, Field)> {
-    let mut values = Vec::with_capacity(stored.len());
-    for (author, slot, absorbed) in stored {
-        *last = author.or(*last);
-        values.push(last.map(|(by, at)| Value { by, at, slot, absorbed })?);
-    }
+    let values = stored.into_iter().map(|value| attribute(value, last)).collect::<Option<_>>()?;
     Some((name, Field { values, added }))
 }
 
@@ -35,11 +38,79 @@ pub(crate) fn serialize<S: Serializer>(fields: &Fields, serializer: S) -> Result
     serializer.collect_seq(fields.iter().map(|(name, field)| store(name, field, &mut last)))
 }
 
+/// Reads [`Stored`] fields straight into their places. Every read of a roster decodes hundreds.
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Fields, D::Error> {
-    let (stored, mut last) = (Vec::deserialize(deserializer)?, None);
-    let mut fields = Vec::with_capacity(stored.len());
-    for field in stored {
-        fields.push(load(field, &mut last).ok_or_else(|| D::Error::custom("the first value has no author"))?);
+    deserializer.deserialize_seq(AllFields)
+}
+
+/// A false length must not take memory.
+const MOST_RESERVED: usize = 4096;
+
+struct AllFields;
+/// Each has the author of the value before.
+struct OneField<'a>(&'a mut Author);
+struct Values<'a>(&'a mut Author);
+
+impl<'de> Visitor<'de> for AllFields {
+    type Value = Fields;
+
+    fn expecting(&self, formatter: &mut Formatter) -> fmt::Result {
+        formatter.write_str("a record's fields")
     }
-    Ok(Fields::from_iter(fields))
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut stored: A) -> Result<Fields, A::Error> {
+        let (mut fields, mut last) = (Vec::with_capacity(stored.size_hint().unwrap_or(0).min(MOST_RESERVED)), None);
+        while let Some(field) = stored.next_element_seed(OneField(&mut last))? {
+            fields.push(field);
+        }
+        Ok(Fields::from_iter(fields))
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for OneField<'_> {
+    type Value = (Box<str>, Field);
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Self::Value, D::Error> {
+        deserializer.deserialize_tuple(3, self)
+    }
+}
+
+impl<'de> Visitor<'de> for OneField<'_> {
+    type Value = (Box<str>, Field);
+
+    fn expecting(&self, formatter: &mut Formatter) -> fmt::Result {
+        formatter.write_str("a field's name, sum and values")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Self::Value, A::Error> {
+        let (name, added) = (parts.next_element()?, parts.next_element()?);
+        match (name, added, parts.next_element_seed(Values(self.0))?) {
+            (Some(name), Some(added), Some(values)) => Ok((name, Field { values, added })),
+            _ => Err(A::Error::custom("a field is cut short")),
+        }
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for Values<'_> {
+    type Value = Vec<Value>;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Vec<Value>, D::Error> {
+        deserializer.deserialize_seq(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Values<'_> {
+    type Value = Vec<Value>;
+
+    fn expecting(&self, formatter: &mut Formatter) -> fmt::Result {
+        formatter.write_str("a field's values")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut stored: A) -> Result<Vec<Value>, A::Error> {
+        let mut values = Vec::with_capacity(stored.size_hint().unwrap_or(0).min(MOST_RESERVED));
+        while let Some(value) = stored.next_element()? {
+            values.push(attribute(value, self.0).ok_or_else(|| A::Error::custom("the first value has no author"))?);
+        }
+        Ok(values)
+    }
 }

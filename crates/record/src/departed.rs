@@ -31,7 +31,13 @@ fn parts(note: &str) -> Option<[&str; 3]> {
 
 /// The field of the guest that a note is about, if it is such a note.
 pub fn departed_guest(note: &str) -> Option<&str> {
-    Some(note.strip_prefix(DEPARTED).filter(|it| !it.ends_with('\0'))?.split_once('\0')?.0)
+    note.get(DEPARTED.len()..DEPARTED.len() + guest_in(note.as_bytes())?.len())
+}
+
+/// The same, for a name that has not been decoded.
+pub(crate) fn guest_in(note: &[u8]) -> Option<&[u8]> {
+    let parts = note.strip_prefix(DEPARTED.as_bytes()).filter(|it| it.last() != Some(&0))?;
+    Some(&parts[..parts.iter().position(|&byte| byte == 0)?])
 }
 
 /// The writer in the notes that stand for the values which that unset awaits.
@@ -129,7 +135,8 @@ impl Record {
     }
 
     fn departed_json(&self, field: &str) -> BTreeSet<Json> {
-        let values = self.departure_notes(field).into_iter().map(|[.., value]| value);
+        let prefix = departed_notes(field);
+        let values = self.fields_under(&prefix).filter_map(|(note, _)| parts(note)).map(|[.., value]| value);
         values.filter(|value| !value.is_empty()).map(|value| Json(value.into())).collect()
     }
 
