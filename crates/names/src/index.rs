@@ -22,7 +22,8 @@ const BLOCK_MENTIONS: (usize, usize) = (1 << 14, 1 << 16);
 /// The estimate for a name that shares just one of two words with the query is below this.
 const NEAR: f32 = 0.6;
 
-/// Keeps all its rows in `Table::Names`: about 35 bytes a mention, of which 9 are in memory too.
+/// Keeps all its rows in `Table::Names`: about 35 bytes a mention, of which 9 are in memory too, or 22 on a
+/// large device.
 pub struct NameIndex {
     pages: Pages,
     superseded: Superseded,
@@ -43,8 +44,8 @@ impl NameIndex {
         let (saved_blocks, saved_text) = (blocks.len(), vocabulary.text().len());
         let tail = Tail::starting_at(start);
         let block_mentions = if is_small(disk) { BLOCK_MENTIONS.0 } else { BLOCK_MENTIONS.1 };
-        let recent = (!is_small(disk)).then(Default::default);
-        let mut inverted = InvertedIndex { vocabulary, blocks, tail, block_mentions, first: 0, recent, resident: None };
+        let caches = (!is_small(disk)).then(Default::default);
+        let mut inverted = InvertedIndex { vocabulary, blocks, tail, block_mentions, first: 0, caches, resident: None };
         pages.names_from(disk, start, |name| inverted.post_name(name));
         let shared = Shared::new(InvertedIndex { first: pages.first(), ..inverted });
         Self { pages, superseded: Superseded::default(), shared, saved_blocks, saved_text }
@@ -158,6 +159,7 @@ impl NameIndex {
             Superseded::drop_before(disk, first);
             if first >= inverted.tail.end() {
                 inverted.tail = Tail::starting_at(self.pages.end());
+                inverted.clear_caches();
             }
             if inverted.blocks.first().is_some_and(|oldest| oldest.end() <= first) {
                 disk.delete(Table::Names, &Row::Block.key(inverted.blocks.remove(0).start));
@@ -210,7 +212,7 @@ fn save_words(disk: &mut dyn Disk, vocabulary: &Vocabulary, saved: usize) -> usi
 
 /// Returns how much of the vocabulary's text is then on disk.
 fn forget_unused_words(disk: &mut dyn Disk, inverted: &mut InvertedIndex) -> usize {
-    inverted.forget_spellings();
+    inverted.clear_caches();
     let InvertedIndex { vocabulary, blocks, tail, first, .. } = inverted;
     let tail = tail.to_block(*first, |_| true);
     vocabulary.retain(|term| blocks.iter().chain([&tail]).any(|block| !block.members(term).is_empty()));

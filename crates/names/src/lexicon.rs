@@ -98,7 +98,7 @@ impl Lexicon {
     }
 
     fn known(&mut self, word: &str) -> &mut Known {
-        self.by_sound.entry(sounds(word.as_bytes())).or_default()
+        self.by_sound.entry(sounds(word.as_bytes()).to_vec()).or_default()
     }
 }
 

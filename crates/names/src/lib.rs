@@ -10,6 +10,7 @@
 //! `mark_covers`, which accepts a name by either test.
 
 mod age;
+mod bearers;
 mod evidence;
 mod folding;
 mod index;

@@ -1,7 +1,9 @@
 //! One part of a name, such as a given name or a surname, and how well two parts agree.
 
 use crate::lexicon::{self, Known, Relation};
-use crate::sounds::{LeastDistance, MAX_SOUNDS, Script, consonant_families, distance, is_vowel, sounds_in};
+use crate::sounds::{
+    LeastDistance, MAX_SOUNDS, Script, SoundSet, Sounds, consonant_families, distance, is_vowel, sounds_in,
+};
 use crate::spelling::{Word, slips};
 use crate::writing::Writing;
 
@@ -36,7 +38,7 @@ pub(crate) struct Part {
     pub writing: Writing,
     /// It was made by joining neighbouring parts.
     pub is_joined: bool,
-    sounds: Vec<u8>,
+    sounds: Sounds,
     families: u8,
     pub has_digits: bool,
     is_courtesy_name: bool,
@@ -185,10 +187,9 @@ impl Part {
         self.families
     }
 
-    /// Whether a word with these sounds, script and writing may fit this by more than a list or a slip. It is much
-    /// quicker than making that word's `Part`, and passes every word that does, if that `may_be_near` too.
-    pub fn sound_test(&self) -> impl Fn(&[u8], Script, &dyn Fn() -> Writing) -> bool {
-        let bounds = [Script::Alphabet, Script::Unvowelled, Script::Syllabic].map(|script| {
+    /// A test of a few nanoseconds, which passes every word that `is_heard_as` this one, and few others.
+    pub fn sound_test(&self) -> impl Fn(SoundSet) -> bool {
+        let bounds = [Script::Alphabet, Script::Unvowelled].map(|script| {
             let terms = |sounds| self.heard().terms(Heard { sounds, script, writing: Writing::Latin });
             let compared_in = terms(&[]).2;
             // An Arabic word's last sound may be left off, which saves at most its gap.
@@ -197,11 +198,16 @@ impl Part {
                 std::array::from_fn(|length| terms(&[0; MAX_SOUNDS][..length]).3[1] + slack);
             (LeastDistance::new(&self.sounds, compared_in, self.script <= script), allowed)
         });
-        move |sounds, script, writing| {
-            let (least, allowed) = &bounds[script as usize];
-            least.to(sounds) <= allowed[sounds.len()]
-                && self.heard().fit(Heard { sounds, script, writing: writing() }).is_some()
+        move |theirs| {
+            let (least, allowed) = &bounds[usize::from(theirs.is_unvowelled())];
+            least.to(theirs) <= allowed[theirs.len()]
         }
+    }
+
+    /// Whether a word with these sounds fits this by more than a list or a slip, if it `may_be_near` too. It is quicker
+    /// than making that word's `Part`.
+    pub fn is_heard_as(&self, sounds: &[u8], script: Script, writing: Writing) -> bool {
+        self.heard().fit(Heard { sounds, script, writing }).is_some()
     }
 
     /// Whether a word with these consonant families is worth a `sound_test`.
@@ -273,7 +279,7 @@ mod tests {
     use crate::spelling::written_words;
 
     #[test]
-    fn the_sound_test_passes_just_the_words_that_fit_by_sound() {
+    fn the_sound_test_passes_every_word_that_fits_by_sound_and_few_others() {
         let listed = include_str!("../data/given-names.txt").lines().filter(|line| !line.starts_with('#'));
         let foreign = "محمد علي هدى حداد عبدالله مصطفى שרה דוד יוסף राम सीता मोहम्मद Иван Юлия สมชาย".split(' ');
         let words = listed.flat_map(|line| line.split([' ', ':'])).chain(foreign).filter(|word| !word.is_empty());
@@ -282,12 +288,15 @@ mod tests {
             Part::new(word.to_ascii_lowercase(), script, writing, false)
         };
         let parts = Vec::from_iter(words.flat_map(written_words).map(part));
+        let mut passed = 0;
         for ours in &parts {
             let test = ours.sound_test();
             for theirs in &parts {
-                let passes = test(&theirs.sounds, theirs.script, &|| theirs.writing);
-                assert_eq!(passes, ours.fit_by_sound(theirs).is_some(), "{:?}, {:?}", ours.spelt, theirs.spelt);
+                let passes = test(SoundSet::of(&theirs.sounds, theirs.script));
+                assert!(passes || ours.fit_by_sound(theirs).is_none(), "{:?}, {:?}", ours.spelt, theirs.spelt);
+                passed += usize::from(passes);
             }
         }
+        assert!(passed < parts.len().pow(2) / 10, "it passed {passed}");
     }
 }

@@ -34,39 +34,17 @@ impl Block {
     }
 
     pub fn members(&self, term: Term) -> &[[u8; 2]] {
-        self.members_near(term, self.terms.len() / 2)
+        self.terms.binary_search_by_key(&term, |run| run.term).map_or(&[], |at| self.run(at))
     }
 
-    /// As `members`, for each of many terms.
-    pub fn members_of_each(&self, terms: &[Term]) -> Vec<&[[u8; 2]]> {
-        // Terms are spread evenly, so a guess lands close by, and says how far off it is. Each round corrects all the
-        // guesses, so that the processor waits for their cache misses together.
-        let count = self.terms.len() as i64;
-        let mut guesses: Vec<_> = terms.iter().map(|&term| (i64::from(term) * count) >> 32).collect();
-        for _ in 0..count.min(3) {
-            for (at, &term) in guesses.iter_mut().zip(terms) {
-                let error = i64::from(term) - i64::from(self.terms[*at as usize].term);
-                *at = (*at + ((error * count) >> 32)).clamp(0, count - 1);
-            }
-        }
-        terms.iter().zip(guesses).map(|(&term, at)| self.members_near(term, at as usize)).collect()
+    /// Each term, with its members.
+    pub fn runs(&self) -> impl Iterator<Item = (Term, &[[u8; 2]])> {
+        self.terms.iter().enumerate().map(|(at, run)| (run.term, self.run(at)))
     }
 
-    fn members_near(&self, term: Term, mut at: usize) -> &[[u8; 2]] {
-        let mut step = 1;
-        let (mut low, mut high) = (0, self.terms.len());
-        while (low..high).contains(&at) {
-            if self.terms[at].term < term {
-                (low, at) = (at + 1, at + step);
-            } else {
-                (high, at) = (at, at.wrapping_sub(step));
-            }
-            step *= 4;
-        }
-        let at = low + self.terms[low..high].partition_point(|run| run.term < term);
-        let Some(run) = self.terms.get(at).filter(|run| run.term == term) else { return &[] };
+    fn run(&self, at: usize) -> &[[u8; 2]] {
         let start = at.checked_sub(1).map_or(0, |before| self.terms[before].end);
-        &self.members.as_chunks().0[start as usize..run.end as usize]
+        &self.members.as_chunks().0[start as usize..self.terms[at].end as usize]
     }
 }
 

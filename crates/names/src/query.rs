@@ -3,16 +3,19 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+
+use crate::bearers::{Bearers, MentionSet};
 use crate::likeness::{QUERY_SHARE, THRESHOLD};
 use crate::name::Name;
-use crate::postings::Block;
 use crate::spelling::{Word, assimilated, divisions, written_words};
 use crate::spellings::{Spellings, Wanted};
 use crate::vocabulary::{BY_SOUND, Term, Vocabulary, term};
 
 /// A longer query is narrowed down by its longest words, and the rest count when mentions are read.
 const MAX_PARTS: usize = 4;
-/// How many spellings of each word are looked up: fewer where there are more blocks to look in.
+/// How many spellings of each word are looked up: fewer where there are more blocks, and so more bearers of each.
 const SPELLINGS: (usize, usize) = (48, 256);
 const LOOKUPS_A_WORD: usize = 2048;
 /// The most other ways of putting spaces in a query that are tried.
@@ -99,30 +102,21 @@ impl Reading {
         self.spellings.iter().map(|spelling| spelling.0)
     }
 
-    /// Looks up every spelling in every block.
-    pub fn look_up<'a>(&'a self, blocks: &[&'a Block]) -> Lookup<'a> {
-        let mut bearers = [0.0; MAX_PARTS];
-        let mut counts: Vec<_> = self.terms().map(|term| (term, 0)).collect();
-        let terms: Vec<_> = self.terms().collect();
-        let mut runs_in = |block: &'a Block| {
-            let runs = self.spellings.iter().zip(block.members_of_each(&terms)).zip(&mut counts);
-            let runs = runs.map(|((&(_, (part, alike)), members), (_, count))| {
-                *count += members.len();
-                (part, alike, members)
-            });
-            let runs: Vec<_> = runs.filter(|run| !run.2.is_empty()).collect();
-            for &(part, alike, members) in &runs {
-                let alike = alike as f32 / SAME as f32;
-                bearers[part] += members.len() as f32 * (0..4).fold(alike, |power, _| power * power);
-            }
-            (block, runs)
+    /// Looks up every spelling, among so many `mentions`.
+    pub fn look_up<'a>(&'a self, bearers: &'a Bearers, mentions: usize) -> Lookup<'a> {
+        let run = |&(term, (part, alike)): &(Term, (usize, u8))| {
+            let [alone, with_others] = bearers.of_term(term);
+            Run { term, part, alike, alone, with_others }
         };
-        let found = blocks.iter().rev().map(|block| runs_in(block)).collect();
-        let mentions: usize = blocks.iter().map(|block| block.lengths.len()).sum();
+        let mut runs = Vec::from_iter(self.spellings.iter().map(run).filter(|run| run.len() > 0));
+        runs.sort_by_key(|run| Reverse(run.alike));
+        let mut counts = [0.0; MAX_PARTS];
+        for run in &runs {
+            counts[run.part] += run.len() as f32 * (0..4).fold(run.alike as f32 / SAME as f32, |power, _| power * power);
+        }
         // A rare word says more about who is meant. The logarithm is a whole one, to be the same on every processor.
-        let weights =
-            bearers.map(|bearers| 16.0 + ((mentions as f32 / (bearers + 1.0)) as u64 + 1).pow(2).ilog2() as f32);
-        Lookup { reading: self, found, weights, counts }
+        let weights = counts.map(|count| 16.0 + ((mentions as f32 / (count + 1.0)) as u64 + 1).pow(2).ilog2() as f32);
+        Lookup { reading: self, bearers, runs, weights }
     }
 }
 
@@ -174,16 +168,27 @@ fn respacings(words: &[Word], vocabulary: &Vocabulary) -> Vec<Vec<Word>> {
     found.into_iter().take(MAX_RESPACINGS).map(|found| found.2).collect()
 }
 
-/// A part, how much a spelling resembles it, and a block's mentions with that spelling.
-type Bearers<'a> = (usize, u8, &'a [[u8; 2]]);
+/// The mentions with one spelling of a part.
+struct Run<'a> {
+    term: Term,
+    part: usize,
+    alike: u8,
+    alone: &'a [u32],
+    with_others: &'a [u32],
+}
+
+impl Run<'_> {
+    fn len(&self) -> usize {
+        self.alone.len() + self.with_others.len()
+    }
+}
 
 pub(crate) struct Lookup<'a> {
     reading: &'a Reading,
-    /// Newest block first.
-    found: Vec<(&'a Block, Vec<Bearers<'a>>)>,
+    bearers: &'a Bearers,
+    /// The most alike first.
+    runs: Vec<Run<'a>>,
     weights: [f32; MAX_PARTS],
-    /// How many mentions have each spelling, in the order of their terms.
-    counts: Vec<(Term, usize)>,
 }
 
 impl Lookup<'_> {
@@ -194,12 +199,43 @@ impl Lookup<'_> {
     /// How many mentions have each spelling. Those that agree only by sound are left out, since counting their bearers
     /// would rank such names below strangers who share one word.
     pub fn bearers(&self) -> impl Iterator<Item = (Term, usize)> {
-        let spellings = self.counts.iter().zip(&self.reading.spellings);
-        spellings.filter(|(_, (_, (_, alike)))| *alike != (BY_SOUND * SAME as f32) as u8).map(|(count, _)| *count)
+        self.runs.iter().filter(|run| run.alike != (BY_SOUND * SAME as f32) as u8).map(|run| (run.term, run.len()))
     }
 
-    /// Offers every mention that has any of the spellings, and may be among the best.
-    pub fn offer(&self, best: &mut Best) {
+    /// The mentions that have spellings of several parts, and perhaps some others, with how alike each part is.
+    /// It leaves them in `listed`, and overwrites `seen`.
+    fn intersect(&self, [seen, listed]: &mut [MentionSet; 2]) -> HashMap<u32, [u8; MAX_PARTS], FixedState> {
+        let mut postings = [0; MAX_PARTS];
+        self.runs.iter().for_each(|run| postings[run.part] += run.with_others.len());
+        // Most postings are of the commonest part, and those are read only once.
+        let commonest = (0..MAX_PARTS).max_by_key(|&part| postings[part]).unwrap_or(0);
+        let rarer = || self.runs.iter().filter(|run| run.part != commonest);
+        let mut found = HashMap::<_, [u8; MAX_PARTS], _>::default();
+        let mut note = |mention, run: &Run| {
+            let alike = &mut found.entry(mention).or_default()[run.part];
+            *alike = run.alike.max(*alike);
+        };
+        listed.clear();
+        if rarer().next().is_some() {
+            seen.clear();
+            for run in rarer() {
+                run.with_others.iter().filter(|&&it| !seen.insert(it)).for_each(|&it| _ = listed.insert(it));
+            }
+            for run in self.runs.iter().filter(|run| run.part == commonest) {
+                for &mention in run.with_others.iter().filter(|&&it| seen.contains(it)) {
+                    listed.insert(mention);
+                    note(mention, run);
+                }
+            }
+            for run in rarer() {
+                run.with_others.iter().filter(|&&it| listed.contains(it)).for_each(|&it| note(it, run));
+            }
+        }
+        found
+    }
+
+    /// Offers every mention that has any of the spellings, and may be among the best. It overwrites the sets.
+    pub fn offer(&self, best: &mut Best, sets: &mut [MentionSet; 2]) {
         let parts = self.reading.parts.len();
         let total = self.weights[..parts].iter().sum::<f32>() * SAME as f32;
         let shares = self.weights.map(|weight| QUERY_SHARE * weight / total);
@@ -218,38 +254,23 @@ impl Lookup<'_> {
                 false => sum.to_bits(),
             }
         };
-        let mut postings = [0; MAX_PARTS];
-        self.found.iter().flat_map(|found| &found.1).for_each(|&(part, _, members)| postings[part] += members.len());
-        let commonest = (0..parts).max_by_key(|&part| postings[part]).unwrap_or(0);
-
-        let longest = self.found.iter().map(|found| found.0.lengths.len()).max().unwrap_or(0);
-        let (mut matched, mut touched) = (vec![[0u8; MAX_PARTS]; longest], Vec::new());
-        for (block, runs) in &self.found {
-            for &(part, alike, members) in runs.iter().filter(|run| run.0 != commonest) {
-                touched.extend_from_slice(members);
-                for &member in members {
-                    let best = &mut matched[u16::from_le_bytes(member) as usize][part];
-                    *best = alike.max(*best);
-                }
-            }
-            // Most postings are of the commonest part. One that shares no other part can count only if its name is short.
-            let mut most_words_by_likeness = [None; SAME as usize + 1];
-            for &(part, alike, members) in runs.iter().filter(|run| run.0 == commonest) {
-                let most_words = *most_words_by_likeness[usize::from(alike)].get_or_insert_with(|| {
-                    let alone = std::array::from_fn(|at| if at == part { alike } else { 0 });
-                    (1..16).take_while(|&words| (estimate(alone, words), block.end()) > best.floor).count()
-                });
-                for &member in members {
-                    let at = u16::from_le_bytes(member) as usize;
-                    if matched[at] != [0; MAX_PARTS] || (most_words > 0 && block.lengths[at] as usize <= most_words) {
-                        matched[at][part] = alike.max(matched[at][part]);
-                        touched.push(member);
+        let Bearers { start, lengths, .. } = self.bearers;
+        let candidate = |alike, mention: u32| (estimate(alike, lengths[mention as usize].into()), start + mention);
+        self.intersect(sets).into_iter().for_each(|(mention, alike)| best.offer(candidate(alike, mention)));
+        // Each of the rest has one part. Its estimate is highest if its name is short, and newer ones win ties.
+        let [_, listed] = sets;
+        for run in &self.runs {
+            let alike = std::array::from_fn(|at| if at == run.part { run.alike } else { 0 });
+            for (mentions, fewest_words) in [(run.alone, 1), (run.with_others, 2)] {
+                let highest = estimate(alike, fewest_words);
+                for &mention in mentions.iter().rev() {
+                    if (highest, start + mention) < best.floor {
+                        break;
+                    }
+                    if listed.insert(mention) {
+                        best.offer(candidate(alike, mention));
                     }
                 }
-            }
-            for member in touched.drain(..).map(u16::from_le_bytes) {
-                let (alike, words) = (std::mem::take(&mut matched[member as usize]), block.lengths[member as usize]);
-                best.offer((estimate(alike, words as usize), block.start + u32::from(member)));
             }
         }
     }

@@ -1,7 +1,9 @@
 //! The part of the index that is in memory, and the first half of a search, which needs no disk.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
+use crate::bearers::{Bearers, MentionSet};
 use crate::pages::Saved;
 use crate::postings::{Block, Tail};
 use crate::query::{Best, Candidate, Reach, Reading};
@@ -20,9 +22,17 @@ pub(crate) struct InvertedIndex {
     /// Mentions before this one have been trimmed.
     pub first: u32,
     /// A small device has no room for them.
-    pub recent: Option<RecentSpellings>,
+    pub caches: Option<Caches>,
     /// Only if other threads search.
     pub resident: Option<Resident>,
+}
+
+/// What makes searches quicker, and can be made again from the vocabulary and the blocks.
+#[derive(Default)]
+pub(crate) struct Caches {
+    spellings: RecentSpellings,
+    /// The first search makes them. They take about 13 bytes for each mention.
+    bearers: OnceLock<Bearers>,
 }
 
 /// How common a query's words and their spellings are, which is needed to score its candidates.
@@ -49,23 +59,31 @@ impl InvertedIndex {
     }
 
     pub fn post_name(&mut self, name: &str) {
-        let (mut words, known) = (written_words(name), self.vocabulary.len());
+        let mut words = written_words(name);
         words.sort_unstable();
         words.dedup_by(|one, other| one.0 == other.0);
         words.iter().for_each(|(word, writing)| self.vocabulary.learn(word, *writing));
-        if self.vocabulary.len() > known {
-            self.forget_spellings();
-        }
-        self.tail.push(&words.iter().map(|(word, _)| term(word)).collect::<Vec<_>>());
+        let terms = Vec::from_iter(words.iter().map(|(word, _)| term(word)));
+        self.tail.push(&terms);
+        self.caches.iter_mut().filter_map(|it| it.bearers.get_mut()).for_each(|bearers| bearers.push(&terms));
         if self.tail.len() >= self.block_mentions {
             self.blocks.push(self.tail.to_block(self.first, |_| true));
             self.tail = Tail::starting_at(self.tail.end());
         }
     }
 
-    /// It must follow any change to the vocabulary.
-    pub fn forget_spellings(&mut self) {
-        self.recent.iter_mut().for_each(|recent| *recent = RecentSpellings::default());
+    /// It must follow the loss of any words or postings.
+    pub fn clear_caches(&mut self) {
+        self.caches.iter_mut().for_each(|caches| *caches = Caches::default());
+    }
+
+    /// The postings of `only` some terms, which are in order, or else of all.
+    fn bearers(&self, only: Option<&[Term]>) -> Bearers {
+        const FILTER: usize = 1 << 14;
+        let mut wanted = vec![only.is_none(); FILTER];
+        only.into_iter().flatten().for_each(|&term| wanted[term as usize % FILTER] = true);
+        let tail = self.tail.to_block(self.first, |term| wanted[term as usize % FILTER]);
+        Bearers::of(&Vec::from_iter(self.blocks.iter().chain([&tail])), only)
     }
 
     /// The numbers of its mentions.
@@ -75,22 +93,30 @@ impl InvertedIndex {
 
     /// The mentions that are worth reading for one query: the best first, and at most `room`.
     pub fn shortlist(&self, query: &str, room: usize, reach: Reach) -> (Vec<Candidate>, Frequencies) {
-        let spellings = |wanted: Wanted| match &self.recent {
-            Some(recent) => recent.get(&self.vocabulary, wanted),
+        let spellings = |wanted: Wanted| match &self.caches {
+            Some(caches) => caches.spellings.get(&self.vocabulary, wanted),
             None => wanted.among(&self.vocabulary),
         };
         let readings = Reading::all(query, &self.vocabulary, &spellings, self.blocks.len(), reach);
-        let mut wanted = vec![false; 1 << 14];
-        readings.iter().flat_map(Reading::terms).for_each(|term| wanted[term as usize % (1 << 14)] = true);
-        let tail = self.tail.to_block(self.first, |term| wanted[term as usize % (1 << 14)]);
-        let blocks: Vec<&Block> = self.blocks.iter().chain([&tail]).collect();
-        let lookups: Vec<_> = readings.iter().map(|reading| reading.look_up(&blocks)).collect();
-        let mut best = Best::new(room, self.first);
-        lookups.iter().for_each(|lookup| lookup.offer(&mut best));
+        let few;
+        let bearers = match &self.caches {
+            Some(caches) => caches.bearers.get_or_init(|| self.bearers(None)),
+            None => {
+                let mut terms = Vec::from_iter(readings.iter().flat_map(Reading::terms));
+                terms.sort_unstable();
+                terms.dedup();
+                few = self.bearers(Some(&terms));
+                &few
+            }
+        };
+        let in_tail = self.tail.end().saturating_sub(self.first).min(self.tail.len() as u32) as usize;
+        let names = in_tail + self.blocks.iter().map(|block| block.lengths.len()).sum::<usize>();
+        let lookups: Vec<_> = readings.iter().map(|reading| reading.look_up(bearers, names)).collect();
+        let (mut best, mut sets) = (Best::new(room, self.first), [bearers; 2].map(MentionSet::for_all_of));
+        lookups.iter().for_each(|lookup| lookup.offer(&mut best, &mut sets));
         let mut bearers = Vec::from_iter(lookups.iter().flat_map(|lookup| lookup.bearers()));
         bearers.sort();
         let weights = words(query).iter().map(|word| lookups[0].weight(word)).collect();
-        let names = blocks.iter().map(|block| block.lengths.len()).sum();
         (best.into_sorted(), Frequencies { weights, bearers, names })
     }
 }
@@ -104,9 +130,16 @@ mod tests {
         let words = ["Maria", "Maria", "Maria", "Marie", "Mario", "Silva", "Silvia", "Ruiz", "Ana", "Anna", "", ""];
         let name = |number: usize| [1, 12, 144].map(|place| words[number * 7919 / place % 12]).join(" ");
         let mut inverted = InvertedIndex { block_mentions: 100, ..InvertedIndex::default() };
-        (0..2050).for_each(|number| inverted.post_name(&name(number)));
+        let mut large = InvertedIndex { block_mentions: 100, caches: Some(Caches::default()), ..Default::default() };
+        for number in 0..2050 {
+            inverted.post_name(&name(number));
+            large.post_name(&name(number));
+            // Its caches are made early, and must follow what is posted.
+            large.shortlist(&name(number % 7), 1, Reach::BySound);
+        }
         for query in (0..100).map(name).chain(["Maria Zxq".into(), "Mariasilva".into()]) {
             let all = inverted.shortlist(&query, 100_000, Reach::BySound).0;
+            assert_eq!(large.shortlist(&query, 100_000, Reach::BySound).0, all, "{query}");
             for room in [3, 40, 300] {
                 assert_eq!(inverted.shortlist(&query, room, Reach::BySound).0, all[..room.min(all.len())], "{query}");
             }

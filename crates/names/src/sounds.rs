@@ -5,6 +5,10 @@
 
 use std::sync::LazyLock;
 
+use arrayvec::ArrayVec;
+
+use crate::spelling::begins_with;
+
 pub(crate) const EDIT: u32 = 10;
 /// Longer words are compared by this many sounds.
 pub(crate) const MAX_SOUNDS: usize = 32;
@@ -54,34 +58,43 @@ const SPELLINGS: [(&[u8], &[u8]); 31] = [
     (b"y", b"i"),
 ];
 
-/// For each letter, the index of the first spelling that starts with it, or else the end of the list.
-static FIRST_SPELLING: [u8; 256] = {
-    let (mut firsts, mut at) = ([SPELLINGS.len() as u8; 256], SPELLINGS.len());
-    while at > 0 {
-        at -= 1;
-        firsts[SPELLINGS[at].0[0] as usize] = at as u8;
+/// For a word's first two letters in turn, a bit for each of the `SPELLINGS` that could have that letter there.
+static MAY_BE_SPELT: [[u32; 256]; 2] = {
+    let (mut bits, mut at) = ([[0; 256]; 2], 0);
+    while at < SPELLINGS.len() * 256 {
+        let (spelt, bit, letter) = (SPELLINGS[at / 256].0, 1 << (at / 256), at % 256);
+        bits[0][letter] |= if spelt[0] as usize == letter { bit } else { 0 };
+        bits[1][letter] |= if spelt.len() == 1 || spelt[1] as usize == letter { bit } else { 0 };
+        at += 1;
     }
-    firsts
+    bits
 };
 
+pub(crate) type Sounds = ArrayVec<u8, MAX_SOUNDS>;
+
 /// The sounds of a word in lower-case ASCII. A doubled sound counts once.
-pub(crate) fn sounds(word: &[u8]) -> Vec<u8> {
+pub(crate) fn sounds(word: &[u8]) -> Sounds {
     sounds_in(word, Script::Alphabet)
 }
 
 /// Where vowels go unwritten, a doubled consonant may have one between: HDD is Haddad.
-pub(crate) fn sounds_in(mut word: &[u8], script: Script) -> Vec<u8> {
-    let mut sounds = Vec::with_capacity(word.len());
-    while !word.is_empty() {
-        let listed = SPELLINGS[FIRST_SPELLING[usize::from(word[0])].into()..]
-            .iter()
-            .find(|(spelt, _)| spelt.len() <= word.len() && spelt.iter().zip(word).all(|(a, b)| a == b));
-        let (spelt, heard) = listed.copied().unwrap_or((&word[..1], &word[..1]));
-        sounds.extend(heard);
+pub(crate) fn sounds_in(mut word: &[u8], script: Script) -> Sounds {
+    let (mut sounds, mut last) = (Sounds::new(), 0);
+    let mut hear = |sound: u8| {
+        if std::mem::replace(&mut last, sound) != sound || (script == Script::Unvowelled && !is_vowel(sound)) {
+            let _beyond_the_most = sounds.try_push(sound);
+        }
+    };
+    while let [first, rest @ ..] = word {
+        let second = rest.first().copied().unwrap_or(0);
+        let mut listed = MAY_BE_SPELT[0][usize::from(*first)] & MAY_BE_SPELT[1][usize::from(second)];
+        while listed != 0 && !begins_with(word, SPELLINGS[listed.trailing_zeros() as usize].0) {
+            listed &= listed - 1;
+        }
+        let (spelt, heard) = SPELLINGS.get(listed.trailing_zeros() as usize).copied().unwrap_or((&word[..1], &word[..1]));
+        heard.iter().copied().for_each(&mut hear);
         word = &word[spelt.len()..];
     }
-    sounds.dedup_by(|one, other| one == other && (script != Script::Unvowelled || is_vowel(*one)));
-    sounds.truncate(MAX_SOUNDS);
     sounds
 }
 
@@ -91,18 +104,22 @@ pub(crate) fn is_vowel(sound: u8) -> bool {
 
 /// A bit for each family of consonants that a word has. Words that sound alike differ in few of these bits.
 pub(crate) fn consonant_families(sounds: &[u8]) -> u8 {
-    let family = |sound: &u8| match sound {
-        b'b' | b'p' | b'f' => 1,
-        b'd' | b't' => 2,
-        b'k' | b'g' | b'K' => 4,
-        b's' | b'z' | b'S' | b'C' => 8,
-        b'l' => 16,
-        b'r' => 32,
-        b'm' => 64,
-        b'n' => 128,
-        _ => 0,
-    };
-    sounds.iter().map(family).fold(0, |bits, bit| bits | bit)
+    static FAMILIES: [u8; 256] = numbered(&[b"bpf", b"dt", b"kgK", b"szSC", b"l", b"r", b"m", b"n"]);
+    sounds.iter().fold(0, |bits, &sound| bits | (1u16 << FAMILIES[usize::from(sound)]) as u8)
+}
+
+/// For each byte, the position of the group that has it, or else the number of groups.
+pub(crate) const fn numbered(groups: &[&[u8]]) -> [u8; 256] {
+    let (mut numbers, mut group) = ([groups.len() as u8; 256], 0);
+    while group < groups.len() {
+        let mut at = 0;
+        while at < groups[group].len() {
+            numbers[groups[group][at] as usize] = group as u8;
+            at += 1;
+        }
+        group += 1;
+    }
+    numbers
 }
 
 /// The cost of hearing `plain` for `other`, which is from a word in `script`.
@@ -158,44 +175,88 @@ static GAPS: LazyLock<[[[u8; 128]; 2]; 3]> = LazyLock::new(|| {
     [Script::Alphabet, Script::Unvowelled, Script::Syllabic].map(|it| [row(it, false), row(it, true)])
 });
 
-/// A lower bound on the `distance` from one word to any other, whatever the order of their sounds.
+/// Every sound but the digits, which share the next bit of a `SoundSet`.
+const ALL_SOUNDS: &[u8; 25] = b"abdefghijklmnoprstuvwzSCK";
+
+/// Which sounds a word has, how many, and whether it is unvowelled.
+#[derive(Clone, Copy)]
+pub(crate) struct SoundSet(u32);
+
+impl SoundSet {
+    const SOUNDS: usize = ALL_SOUNDS.len() + 1;
+
+    /// There must be at least one sound.
+    pub fn of(sounds: &[u8], script: Script) -> Self {
+        let number = |sound: &u8| ALL_SOUNDS.iter().position(|it| it == sound).unwrap_or(ALL_SOUNDS.len());
+        let rest = (sounds.len() as u32 - 1) << 1 | u32::from(script == Script::Unvowelled);
+        Self(sounds.iter().fold(rest << Self::SOUNDS, |bits, sound| bits | 1 << number(sound)))
+    }
+
+    pub fn len(self) -> usize {
+        (self.0 >> (Self::SOUNDS + 1)) as usize + 1
+    }
+
+    pub fn is_unvowelled(self) -> bool {
+        self.0 >> Self::SOUNDS & 1 == 1
+    }
+}
+
+/// A lower bound on the `distance` from one word to any other, whatever the order of their sounds. Each sound of either
+/// word costs at least its gap, or its cheapest change into a sound of the other.
 pub(crate) struct LeastDistance {
-    /// For each sound of the other word: the least that it costs, and the positions in ours that it is a cheap change of.
-    theirs: [(u8, u32); 128],
-    /// The positions in ours whose gap is not cheap.
-    dear: u32,
+    /// For each few bits of a `SoundSet` and each value of those: the least that each of our first sounds then costs.
+    ours: [[[u8; 16]; 1 << Self::BITS]; 4],
+    /// The same for the sum of what the sounds in those bits cost.
+    theirs: [[u8; 1 << Self::BITS]; 4],
 }
 
 impl LeastDistance {
-    /// Anything that costs less than this is cheap.
-    const DEAR: u8 = 7;
+    const BITS: usize = 7;
 
     /// `is_plain` says which of the two words of `distance` ours is.
     pub fn new(ours: &[u8], script: Script, is_plain: bool) -> Self {
         let (changes, gaps) = (&CHANGES[script as usize], &GAPS[script as usize]);
-        let mut theirs = [(0, u32::MAX); 128];
-        for sound in (b'0'..=b'z').map(usize::from) {
-            let change =
-                |&our: &u8| if is_plain { changes[usize::from(our)][sound] } else { changes[sound][usize::from(our)] };
-            let cheap = ours.iter().rev().fold(0, |bits, our| bits << 1 | u32::from(change(our) < Self::DEAR));
-            theirs[sound] = (ours.iter().map(change).fold(gaps[usize::from(!is_plain)][sound], u8::min), cheap);
+        // A doubled sound may cost almost nothing.
+        let counted = |at: usize| ours.get(at).filter(|&our| ours[..at].last() != Some(our));
+        let our_gaps = std::array::from_fn(|at| counted(at).map_or(0, |&our| gaps[usize::from(is_plain)][our as usize]));
+        let mut least = Self { ours: [[our_gaps; _]; _], theirs: [[0; _]; _] };
+        for number in 0..4 * Self::BITS {
+            let (costs, its_cost): ([u8; 16], u8) = match ALL_SOUNDS.get(number).map(|&it| usize::from(it)) {
+                Some(sound) => {
+                    let change =
+                        |&our: &u8| if is_plain { changes[our as usize][sound] } else { changes[sound][our as usize] };
+                    let its_cost = ours.iter().map(change).fold(gaps[usize::from(!is_plain)][sound], u8::min);
+                    (std::array::from_fn(|at| counted(at).map_or(0, change)), its_cost)
+                }
+                None if number < SoundSet::SOUNDS => ([0; _], 0),
+                None => (our_gaps, 0),
+            };
+            let (table, bit) = (number / Self::BITS, 1 << (number % Self::BITS));
+            for lower in 0..bit {
+                least.ours[table][bit | lower] = lesser(least.ours[table][lower], costs);
+                least.theirs[table][bit | lower] = least.theirs[table][lower] + its_cost;
+            }
         }
-        let is_dear = |at: usize| {
-            gaps[usize::from(is_plain)][usize::from(ours[at])] >= Self::DEAR && !ours[..at].ends_with(&ours[at..=at])
-        };
-        Self { theirs, dear: (0..ours.len()).rev().fold(0, |bits, at| bits << 1 | u32::from(is_dear(at))) }
+        least
     }
 
-    pub fn to(&self, other: &[u8]) -> u32 {
-        let (mut sum, mut unmatched, mut last) = (0, self.dear, 0);
-        for &sound in other {
-            let (least, cheap) = self.theirs[usize::from(sound & 127)];
-            // A doubled sound may cost almost nothing.
-            sum += u32::from(least) * u32::from(sound != last);
-            (unmatched, last) = (unmatched & !cheap, sound);
+    #[inline]
+    pub fn to(&self, other: SoundSet) -> u32 {
+        let (mut ours, mut theirs) = ([u8::MAX; 16], 0);
+        for table in 0..4 {
+            let bits = (other.0 as usize >> (table * Self::BITS)) % (1 << Self::BITS);
+            ours = lesser(ours, self.ours[table][bits]);
+            theirs += u32::from(self.theirs[table][bits]);
         }
-        sum.max(unmatched.count_ones() * u32::from(Self::DEAR))
+        // Sixteen costs of at most `EDIT` fit in a byte.
+        theirs.max(ours.into_iter().fold(0, u8::wrapping_add).into())
     }
+}
+
+#[inline]
+fn lesser(mut one: [u8; 16], other: [u8; 16]) -> [u8; 16] {
+    one.iter_mut().zip(other).for_each(|(one, other)| *one = other.min(*one));
+    one
 }
 
 /// The distance between two words, if it is at most `limit`. `other` was in `script`, and `plain` in an alphabet.

@@ -6,7 +6,7 @@ use crate::normal::{is_syllable, normal_form};
 use crate::writing::Writing;
 
 /// Longer words and names are cut, which bounds the cost of comparing them.
-const MAX_LETTERS: usize = 48;
+pub(crate) const MAX_LETTERS: usize = 48;
 pub(crate) const MAX_WORDS: usize = 12;
 /// A longer run of Han or Hangul is a foreign name, or more than a name.
 const MAX_SYLLABLES: usize = 6;
@@ -166,19 +166,73 @@ fn fewest_slips(a: &[u8], b: &[u8], limit: usize) -> Option<usize> {
     best
 }
 
+/// A word, ready to be compared with many others.
+pub(crate) struct Pattern {
+    word: Word,
+    /// For each letter in either case, a bit for each place that has it.
+    places: [u64; 128],
+}
+
+impl Pattern {
+    pub fn new(word: &[u8]) -> Self {
+        let (word, mut places) = (Word::from(&word[..word.len().min(u64::BITS as usize)]), [0; 128]);
+        for (at, letter) in word.iter().enumerate() {
+            places[usize::from(letter.to_ascii_lowercase() & 127)] |= 1 << at;
+            places[usize::from(letter.to_ascii_uppercase() & 127)] |= 1 << at;
+        }
+        Self { word, places }
+    }
+
+    /// As `slips`, by Hyyrö's bit-parallel form of the dynamic programme, which has no branches to mispredict.
+    fn slips(&self, other: &[u8], limit: usize) -> Option<usize> {
+        if self.word.len().abs_diff(other.len()) > limit {
+            return None;
+        }
+        // Where the current column of distances rises, where it falls, and where it is level with the diagonal.
+        let (mut rises, mut falls, mut level, mut matched_before) = (u64::MAX, 0, 0, 0);
+        let (last, mut slips) = (self.word.len() - 1, self.word.len() as u64);
+        for &letter in other {
+            let matched = self.places[usize::from(letter & 127)];
+            let swapped = (!level & matched) << 1 & matched_before;
+            level = ((matched & rises).wrapping_add(rises) ^ rises) | matched | falls | swapped;
+            let (gains, loses): (u64, u64) = (falls | !(level | rises), level & rises);
+            slips = slips + (gains >> last & 1) - (loses >> last & 1);
+            (rises, falls, matched_before) = (loses << 1 | !(level | gains << 1 | 1), level & (gains << 1 | 1), matched);
+        }
+        Some(slips as usize).filter(|&slips| slips <= limit)
+    }
+
+    /// As `resemblance`.
+    pub fn resemblance(&self, other: &[u8], same_sound: bool) -> f32 {
+        resemblance_by(&self.word, other, same_sound, |limit| self.slips(other, limit))
+    }
+}
+
 /// 1 for the same word, and 0 for words that have nothing to do with each other.
 pub(crate) fn resemblance(a: &[u8], b: &[u8], same_sound: bool) -> f32 {
-    if a == b {
+    resemblance_by(a, b, same_sound, |limit| slips(a, b, limit))
+}
+
+/// Words are too short to be worth a call of `memcmp`.
+#[inline]
+pub(crate) fn begins_with(word: &[u8], beginning: &[u8]) -> bool {
+    beginning.len() <= word.len() && beginning.iter().zip(word).all(|(a, b)| a == b)
+}
+
+#[inline]
+fn resemblance_by(a: &[u8], b: &[u8], same_sound: bool, slips: impl Fn(usize) -> Option<usize>) -> f32 {
+    let (short, long) = if a.len() <= b.len() { (a, b) } else { (b, a) };
+    let is_begun = begins_with(long, short);
+    if is_begun && a.len() == b.len() {
         return 1.0;
     }
-    let (short, long) = if a.len() <= b.len() { (a, b) } else { (b, a) };
-    let spelt = match slips(a, b, slips_allowed(long.len())) {
+    let spelt = match slips(slips_allowed(long.len())) {
         Some(0) => return 0.97,
         Some(slips) if long.len() > 1 => 1.0 - slips as f32 / (long.len() + 1) as f32,
         _ => 0.0,
     };
     // An initial, or a short form such as Chris.
-    let begun = if long.starts_with(short) { 0.58 + 0.25 * short.len() as f32 / long.len() as f32 } else { 0.0 };
+    let begun = if is_begun { 0.58 + 0.25 * short.len() as f32 / long.len() as f32 } else { 0.0 };
     let written = spelt.max(begun);
     if !same_sound {
         return written;
@@ -194,4 +248,19 @@ pub(crate) fn resemblance(a: &[u8], b: &[u8], same_sound: bool) -> f32 {
     }
     let heard = if 2.0 * shared >= long.len() as f32 { 0.4 + 0.35 * shared / long.len() as f32 } else { 0.0 };
     heard.max(if written > 0.0 { written + 0.15 * (1.0 - written) } else { 0.0 })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pattern_counts_the_same_slips_as_the_plain_comparison() {
+        let word = |length: u32, number: usize| Word::from_iter((0..length).map(|at| b"aBc1"[number >> (2 * at) & 3]));
+        let words = Vec::from_iter((1..=5).flat_map(|length| (0..1 << (2 * length)).map(move |it| word(length, it))));
+        for ours in &words {
+            let pattern = Pattern::new(&ours.to_ascii_uppercase());
+            words.iter().for_each(|theirs| assert_eq!(pattern.slips(theirs, 3), slips(ours, theirs, 3)));
+        }
+    }
 }

@@ -1,7 +1,7 @@
 //! The words of the vocabulary that a query's word is looked up under.
 //!
 //! Finding them means going through the whole vocabulary. Most queries have a common given name or surname, so a large
-//! device remembers them until the vocabulary changes.
+//! device remembers them until the vocabulary gains a word that could be one of them.
 
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -30,7 +30,8 @@ pub(crate) type Spellings = Arc<[(Term, f32)]>;
 
 #[derive(Default)]
 struct Generation {
-    known: HashMap<Wanted, Spellings, FixedState>,
+    /// With how many words the vocabulary had when they were last known to be right.
+    known: HashMap<Wanted, (Spellings, usize), FixedState>,
     terms: usize,
 }
 
@@ -41,18 +42,23 @@ pub(crate) struct RecentSpellings(Mutex<[Generation; 2]>);
 impl RecentSpellings {
     pub fn get(&self, vocabulary: &Vocabulary, wanted: Wanted) -> Spellings {
         let generations = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let older = match &mut *generations() {
-            [newer, _] if newer.known.contains_key(&wanted) => return newer.known[&wanted].clone(),
-            [_, older] => older.known.remove(&wanted),
+        let known = {
+            let [newer, older] = &mut *generations();
+            match newer.known.get(&wanted) {
+                Some((spellings, words)) if *words == vocabulary.len() => return spellings.clone(),
+                known => known.cloned().or_else(|| older.known.remove(&wanted)),
+            }
         };
-        let spellings = older.unwrap_or_else(|| wanted.among(vocabulary));
+        let known = known.filter(|(_, words)| !vocabulary.may_have_spellings_from(*words, &wanted.word, wanted.writing));
+        let spellings = known.map_or_else(|| wanted.among(vocabulary), |(spellings, _)| spellings);
         let [newer, older] = &mut *generations();
         if 2 * newer.terms > REMEMBERED_FOR_EACH_WORD * vocabulary.len() {
             *older = std::mem::take(newer);
         }
         // The entry itself takes as much room as some more spellings would.
-        newer.terms += spellings.len() + 16;
-        newer.known.insert(wanted, spellings.clone());
+        let room = |spellings: &Spellings| spellings.len() + 16;
+        newer.terms += room(&spellings);
+        newer.terms -= newer.known.insert(wanted, (spellings.clone(), vocabulary.len())).map_or(0, |old| room(&old.0));
         spellings
     }
 }
@@ -65,8 +71,30 @@ impl Wanted {
             spellings.extend(vocabulary.related(word, *writing, *most));
         }
         if *reach >= Reach::BySound {
-            spellings.extend(vocabulary.sounding_like(word, *writing));
+            spellings.extend(vocabulary.sounding_like(word, *writing, 0));
         }
         spellings.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::spelling::written_words;
+
+    #[test]
+    fn remembered_spellings_are_those_of_the_whole_vocabulary_as_it_grows() {
+        let listed = include_str!("../data/given-names.txt").lines().filter(|line| !line.starts_with('#'));
+        let listed = Vec::from_iter(listed.flat_map(|line| line.split([' ', ':'])).filter(|word| !word.is_empty()));
+        let sought = "William Liz Morison Begum Steven محمد Иван राम".split(' ');
+        let others = "w Bill Beth Morris Khatun Esteban Muhammad Ivan Ram ويليام Стивен Уильям".split(' ');
+        let (mut vocabulary, recent) = (Vocabulary::default(), RecentSpellings::default());
+        for (word, writing) in listed.into_iter().step_by(3).chain(others).flat_map(written_words) {
+            vocabulary.learn(&word, writing);
+            for (word, writing) in sought.clone().flat_map(written_words) {
+                let wanted = Wanted { word, writing, most: 8, reach: Reach::BySound };
+                assert_eq!(recent.get(&vocabulary, wanted.clone()), wanted.among(&vocabulary));
+            }
+        }
     }
 }

@@ -96,23 +96,32 @@ pub(crate) fn chance_of_spelling(word: &[u8], writing: Writing, latin: &[u8]) ->
     if latin.iter().any(u8::is_ascii_digit) {
         return 0.0;
     }
-    let (model, length) = (Model::of(writing), latin.len().min(MAX_LETTERS));
-    let mut symbols = [0; MAX_LETTERS];
-    symbols.iter_mut().zip(latin).for_each(|(it, &letter)| *it = symbol(letter));
-    // The probability that the slots so far have written exactly the first N letters.
-    let mut written = [0.0; MAX_LETTERS + 1];
-    written[0] = 1.0;
-    for [before, letter, after] in contexts(&word[..word.len().min(MAX_LETTERS)]) {
+    // With a constant length, the loop over the letters is unrolled and kept in registers.
+    let by_length = match latin.len() {
+        0..=4 => chance_of_writing::<4>,
+        5..=6 => chance_of_writing::<6>,
+        7..=8 => chance_of_writing::<8>,
+        9..=12 => chance_of_writing::<12>,
+        _ => chance_of_writing::<MAX_LETTERS>,
+    };
+    by_length(Model::of(writing), &word[..word.len().min(MAX_LETTERS)], &latin[..latin.len().min(MAX_LETTERS)])
+}
+
+/// `latin` has at most `LETTERS`.
+fn chance_of_writing<const LETTERS: usize>(model: &Model, word: &[u8], latin: &[u8]) -> f64 {
+    let symbols: [usize; LETTERS] = std::array::from_fn(|at| latin.get(at).map_or(0, |&it| symbol(it).min(SYMBOLS - 1)));
+    // The probability that the slots so far have written nothing, and exactly the first N + 1 letters.
+    let (mut blank, mut written) = (1.0, [0.0; LETTERS]);
+    for [before, letter, after] in contexts(word) {
         for chances in &model.slots[usize::from(model.listed[before][letter][after])] {
-            let nothing = f64::from(chances[0]);
-            let mut shorter = written[0];
-            for (chance, &symbol) in written[1..=length].iter_mut().zip(&symbols) {
+            let (nothing, mut shorter) = (f64::from(chances[0]), blank);
+            for (chance, &symbol) in written.iter_mut().zip(&symbols) {
                 (*chance, shorter) = (*chance * nothing + shorter * f64::from(chances[symbol]), *chance);
             }
-            written[0] *= nothing;
+            blank *= nothing;
         }
     }
-    written[length]
+    latin.len().checked_sub(1).map_or(blank, |last| written[last])
 }
 
 /// The probability that a word of a stranger's name is this one, going only by its pairs of letters.

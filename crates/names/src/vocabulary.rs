@@ -1,16 +1,19 @@
 //! Every word that the index has met, kept in memory to be scanned for misspellings.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use arrayvec::ArrayVec;
 use hashbrown::HashTable;
 
 use crate::evidence::ratio_across;
 use crate::lexicon::{courtesy_names, is_courtesy_name, other_forms};
 use crate::outline::Outline;
 use crate::part::{Fit, Part, SHORTEST_BEGINNING};
-use crate::sounds::{Script, consonant_families, sounds_in};
-use crate::spelling::{at_most, hash, letters, resemblance, slips_allowed, sound};
+use crate::sounds::{Script, SoundSet, Sounds, consonant_families, sounds_in};
+use crate::spelling::{MAX_LETTERS, Pattern, at_most, hash, letters, slips_allowed, sound};
 use crate::writing::Writing;
 
 /// How much a listed form of a name, such as Bill for William, resembles it: about as much as after one slip.
@@ -29,7 +32,8 @@ const BEST_TRANSLITERATION: f32 = 0.96;
 /// So many words of other writings are weighed for each that is wanted. Weighing one takes about 0.2 microseconds.
 const WEIGHED_FOR_EACH: usize = 8;
 
-const UNVOWELLED: u8 = 0x80;
+/// Checking remembered spellings against more new words than this is hardly quicker than finding them again.
+const MAX_WORDS_CHECKED: usize = 2048;
 
 /// Stands for a word in the postings. Two words may share one: that costs a wasted read, no more.
 pub(crate) type Term = u32;
@@ -57,6 +61,32 @@ fn as_part(word: &[u8], writing: Writing) -> Part {
     Part::new(word.to_ascii_lowercase(), script_of(word), writing, false)
 }
 
+fn heard(word: &[u8]) -> Sounds {
+    let lower = ArrayVec::<_, MAX_LETTERS>::from_iter(word.iter().take(MAX_LETTERS).map(u8::to_ascii_lowercase));
+    sounds_in(&lower, script_of(word))
+}
+
+fn fingerprint(beginning: Option<&[u8; SHORTEST_BEGINNING]>) -> u16 {
+    beginning.map_or(0, |sounds| hash(*sounds) as u16)
+}
+
+/// Visits each of the positions that passes. `test` gives the results for a stretch of them. It should have no branches,
+/// so that the processor takes several words at once.
+#[inline]
+fn sift<I: Iterator<Item = bool>>(all: Range<usize>, test: impl Fn(Range<usize>) -> I, mut visit: impl FnMut(usize)) {
+    for start in all.clone().step_by(64) {
+        let mut passes = [0; 64];
+        passes.iter_mut().zip(test(start..all.end.min(start + 64))).for_each(|(it, passes)| *it = u8::from(passes));
+        // The product gathers the low bits of eight bytes into its top byte.
+        let eights = passes.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it).wrapping_mul(0x0102_0408_1020_4080));
+        let mut bits = eights.rev().fold(0, |bits, eight| bits << 8 | eight >> 56);
+        while bits != 0 {
+            visit(start + bits.trailing_zeros() as usize);
+            bits &= bits - 1;
+        }
+    }
+}
+
 fn script_of(word: &[u8]) -> Script {
     if word[0].is_ascii_uppercase() { Script::Unvowelled } else { Script::Alphabet }
 }
@@ -75,11 +105,13 @@ pub(crate) struct Vocabulary {
     /// The words in the order met, each followed by its writing's tag. This is also their form on disk.
     text: Vec<u8>,
     ends: Vec<u32>,
-    letters: Vec<u64>,
+    /// The two halves of each word's `letters`.
+    letters: [Vec<u32>; 2],
     sounds: Vec<u32>,
-    /// For each word, how many of the sounds in `heard_text` it has, with `UNVOWELLED` if it is, and its consonant families.
-    heard: Vec<(u8, u8)>,
-    heard_text: Vec<u8>,
+    /// The position and the sounds of the words that have each set of consonant families.
+    by_families: BTreeMap<u8, Vec<(u32, SoundSet)>>,
+    /// For each word, the `fingerprint` of its first sounds.
+    first_sounds: Vec<u16>,
     /// The positions of the words with each beginning.
     by_beginning: BTreeMap<[u8; BEGINNING], Vec<u32>>,
     /// The hash of each word, once for each writing that it has been met in. The writing is in the low byte.
@@ -100,12 +132,13 @@ impl Vocabulary {
             self.text.extend(word);
             self.ends.push(self.text.len() as u32);
             self.text.push(writing.tag());
-            self.letters.push(letters(word));
+            let (letters, heard) = (letters(word), heard(word));
+            self.letters[0].push(letters as u32);
+            self.letters[1].push((letters >> 32) as u32);
+            let by_families = self.by_families.entry(consonant_families(&heard)).or_default();
+            by_families.push((self.sounds.len() as u32, SoundSet::of(&heard, script_of(word))));
             self.sounds.push(sound(word));
-            let heard = sounds_in(&word.to_ascii_lowercase(), script_of(word));
-            let script = if script_of(word) == Script::Unvowelled { UNVOWELLED } else { 0 };
-            self.heard.push((heard.len() as u8 | script, consonant_families(&heard)));
-            self.heard_text.extend(heard);
+            self.first_sounds.push(fingerprint(heard.first_chunk()));
         }
     }
 
@@ -134,23 +167,23 @@ impl Vocabulary {
     /// The words that most resemble this one. The word itself is always among them.
     /// It skips the first `from` words that were learnt.
     pub fn resembling(&self, word: &[u8], writing: Writing, from: usize, limit: usize) -> Vec<(Term, f32)> {
-        let our_sound = sound(word);
         let mut found = vec![(term(word), 1.0)];
-        let candidates = match slips_allowed(word.len() + 1) {
-            1 => self.candidates::<1>(word, from),
-            2 => self.candidates::<2>(word, from),
-            _ => self.candidates::<3>(word, from),
-        };
-        for at in candidates {
-            let alike = resemblance(word, self.word(at), self.sounds[at] == our_sound);
-            if alike > 0.0 && alike < 1.0 {
-                found.push((term(self.word(at)), alike));
-            }
-        }
+        found.extend(self.spelt_like(word, from));
         found.extend(other_forms(word).filter(|form| self.knows(form)).map(|form| (term(form), OTHER_FORM)));
         // Each kind has its own limit, so that neither can crowd out the other.
         let transliterations = self.transliterations(word, writing, from, limit * WEIGHED_FOR_EACH);
         [best(found, limit), best(transliterations, limit / 4)].concat()
+    }
+
+    /// Whether `resembling`, `related` or `sounding_like` may give something else than when it had only `from` words.
+    pub fn may_have_spellings_from(&self, from: usize, word: &[u8], writing: Writing) -> bool {
+        let forms = Vec::from_iter(other_forms(word).chain(courtesy_names().filter(|_| is_courtesy_name(word))));
+        let is_related = |new: &[u8]| new.len() == 1 || new.get(..BEGINNING) == word.get(..BEGINNING) || forms.contains(&new);
+        self.len() - from > MAX_WORDS_CHECKED
+            || (from..self.len()).any(|at| is_related(self.word(at)))
+            || !self.spelt_like(word, from).is_empty()
+            || self.nearest(word, writing, from, 1).next().is_some()
+            || !self.sounding_like(word, writing, from).is_empty()
     }
 
     /// Words that begin as this one does, and that agree with it when names are compared, though too many slips part them
@@ -170,34 +203,30 @@ impl Vocabulary {
         agreeing.take(limit).map(term).chain(others.map(term)).map(|term| (term, RELATED)).collect()
     }
 
-    /// Every word that agrees with this one, however it begins and in whichever writing: Esteban for Steven. It goes
-    /// through all the words.
-    pub fn sounding_like(&self, word: &[u8], writing: Writing) -> Vec<(Term, f32)> {
+    /// Every word that agrees with this one, however it begins and in whichever writing: Esteban for Steven.
+    /// It skips the first `from` words that were learnt.
+    pub fn sounding_like(&self, word: &[u8], writing: Writing, from: usize) -> Vec<(Term, f32)> {
         let ours = as_part(word, writing);
-        let (is_near, beginning) =
-            (std::array::from_fn::<_, 256, _>(|it| ours.may_be_near(it as u8)), ours.beginning());
-        let (sounds_alike, mut start, mut found) = (ours.sound_test(), 0, Vec::new());
-        // Each stretch is first sifted without branches, since the processor cannot guess which words pass.
-        for (stretch, from) in self.heard.chunks(256).zip((0..).step_by(256)) {
-            let (mut passing, mut count) = ([(0, 0, false); 257], 0);
-            for (at, &(length, families)) in stretch.iter().enumerate() {
-                let begins_alike = self.heard_text[start..].first_chunk::<SHORTEST_BEGINNING>() == beginning;
-                passing[count] = (from + at, start, begins_alike);
-                count += usize::from(is_near[usize::from(families)] | begins_alike);
-                start += usize::from(length & !UNVOWELLED);
-            }
-            for &(at, start, begins_alike) in &passing[..count] {
-                let length = self.heard[at].0;
-                let script = if length & UNVOWELLED == 0 { Script::Alphabet } else { Script::Unvowelled };
-                let sounds = &self.heard_text[start..][..usize::from(length & !UNVOWELLED)];
-                if (begins_alike || sounds_alike(sounds, script, &|| self.writing(at)))
-                    && ours.fit(&as_part(self.word(at), self.writing(at))) > Some(Fit::Initial)
-                {
-                    found.push((term(self.word(at)), BY_SOUND));
-                }
-            }
+        let (may_sound_alike, mut positions) = (ours.sound_test(), Vec::new());
+        for (_, words) in self.by_families.iter().filter(|(families, _)| ours.may_be_near(**families)) {
+            let start = if from == 0 { 0 } else { words.partition_point(|it| (it.0 as usize) < from) };
+            let test = |stretch: Range<_>| words[stretch].iter().map(|word| may_sound_alike(word.1));
+            sift(start..words.len(), test, |nth| positions.push(words[nth].0 as usize));
         }
-        found
+        // The words are all fetched first, so that the processor waits for their cache misses together.
+        let fetched = Vec::from_iter(positions.drain(..).map(|at| (at, self.word(at), self.writing(at))));
+        let heard_alike = fetched.iter().filter(|(_, word, it)| ours.is_heard_as(&heard(word), script_of(word), *it));
+        positions.extend(heard_alike.map(|it| it.0));
+        if let beginning @ Some(_) = ours.beginning() {
+            let wanted = fingerprint(beginning);
+            let test = |stretch: Range<_>| self.first_sounds[stretch].iter().map(move |&first| first == wanted);
+            let begins_alike = |&at: &usize| heard(self.word(at)).first_chunk() == beginning;
+            sift(from..self.len(), test, |at| positions.extend(Some(at).filter(begins_alike)));
+        }
+        positions.sort_unstable();
+        positions.dedup();
+        positions.retain(|&at| ours.fit(&as_part(self.word(at), self.writing(at))) > Some(Fit::Initial));
+        positions.into_iter().map(|at| (term(self.word(at)), BY_SOUND)).collect()
     }
 
     /// The positions of at most `most` words in other writings, the nearest outlines first.
@@ -205,22 +234,25 @@ impl Vocabulary {
         let outline = Outline::of(word);
         let mut by_distance: [Vec<(u32, Writing)>; Outline::FAR] = Default::default();
         // Once there are enough nearer words, those from this distance on are passed over.
-        let (mut too_far, mut nearer) = (Outline::FAR, 0);
+        let (too_far, mut nearer) = (Cell::new(Outline::FAR), 0);
         for other in Writing::ALL.into_iter().filter(|&other| other != writing) {
             let outlines = &self.outlines[other as usize];
             let outlines = &outlines[outlines.partition_point(|it| (it.0 as usize) < from)..];
-            // This has no branches, so that the processor takes several words at once.
-            let distances: Vec<_> = outlines.iter().map(|(_, theirs)| outline.distance(*theirs) as u8).collect();
-            for (&(at, _), distance) in outlines.iter().zip(distances) {
-                if usize::from(distance) < too_far {
-                    by_distance[usize::from(distance)].push((at, other));
+            let test = |stretch: Range<_>| {
+                let too_far = too_far.get() as u32;
+                outlines[stretch].iter().map(move |theirs| (outline.distance(theirs.1) as u32) < too_far)
+            };
+            sift(0..outlines.len(), test, |nth| {
+                let (at, distance) = (outlines[nth].0, outline.distance(outlines[nth].1));
+                if distance < too_far.get() {
+                    by_distance[distance].push((at, other));
                     nearer += 1;
-                    while too_far > 0 && nearer >= most {
-                        too_far -= 1;
-                        nearer -= by_distance[too_far].len();
+                    while too_far.get() > 0 && nearer >= most {
+                        too_far.set(too_far.get() - 1);
+                        nearer -= by_distance[too_far.get()].len();
                     }
                 }
-            }
+            });
         }
         by_distance.into_iter().flatten().take(most)
     }
@@ -235,29 +267,46 @@ impl Vocabulary {
         weighed.collect()
     }
 
+    /// The other words that have some `resemblance` to this one, in the order in which they were learnt.
+    fn spelt_like(&self, word: &[u8], from: usize) -> Vec<(Term, f32)> {
+        let candidates = match slips_allowed(word.len() + 1) {
+            1 => self.candidates::<1>(word, from),
+            2 => self.candidates::<2>(word, from),
+            _ => self.candidates::<3>(word, from),
+        };
+        let (pattern, our_sound) = (Pattern::new(word), sound(word));
+        let weighed = candidates.into_iter().map(|at| (at, pattern.resemblance(self.word(at), self.sounds[at] == our_sound)));
+        weighed.filter(|&(_, alike)| alike > 0.0 && alike < 1.0).map(|(at, it)| (term(self.word(at)), it)).collect()
+    }
+
     /// The words that may be within so many slips of this one, sound like it, or begin it or begin with it.
     fn candidates<const SLIPS: usize>(&self, word: &[u8], from: usize) -> Vec<usize> {
-        let (ours, our_sound) = (letters(word), sound(word));
-        // Few pass this first look, which has no branches, so that the processor takes several words at once.
-        let mut may_pass = vec![false; self.letters.len() - from];
-        for ((may_pass, &theirs), &sound) in may_pass.iter_mut().zip(&self.letters[from..]).zip(&self.sounds[from..]) {
-            let (lacks, adds) = (ours & !theirs, theirs & !ours);
-            *may_pass =
-                (at_most(lacks, SLIPS) & at_most(adds, SLIPS)) | (sound == our_sound) | (lacks == 0) | (adds == 0);
-        }
-        let passes = |&at: &usize| {
-            let (other, theirs) = (self.word(at), self.letters[at]);
-            let is_close = at_most(ours & !theirs, SLIPS) && at_most(theirs & !ours, SLIPS);
-            (is_close && other.len().abs_diff(word.len()) <= SLIPS)
-                || self.sounds[at] == our_sound
-                || other.first() == word.first()
+        let (ours, our_sound, mut passing) = (letters(word), sound(word), Vec::new());
+        // Few pass this first look, which leaves out repeated letters.
+        let test = |stretch: Range<_>| {
+            let beyond_the_slips = |bits: u32| (0..SLIPS).fold(bits, |bits, _| bits & bits.wrapping_sub(1));
+            let words = self.letters[0][stretch.clone()].iter().zip(&self.sounds[stretch]);
+            words.map(move |(&theirs, &sound)| {
+                let (lacks, adds) = (ours as u32 & !theirs, theirs & !ours as u32);
+                let is_close = beyond_the_slips(lacks) | beyond_the_slips(adds) == 0;
+                is_close | (sound == our_sound) | (lacks == 0) | (adds == 0)
+            })
         };
-        let (mut passing, mut count) = (vec![0u32; may_pass.iter().filter(|&&it| it).count() + 1], 0);
-        for (at, may_pass) in may_pass.into_iter().enumerate() {
-            passing[count] = (from + at) as u32;
-            count += usize::from(may_pass);
+        sift(from..self.len(), test, |at| passing.push(at));
+        let mut count = 0;
+        for nth in 0..passing.len() {
+            let at = passing[nth];
+            let (other, theirs) = (self.word(at), u64::from(self.letters[1][at]) << 32 | u64::from(self.letters[0][at]));
+            let (lacks, adds) = (ours & !theirs, theirs & !ours);
+            let is_close = at_most(lacks, SLIPS) & at_most(adds, SLIPS);
+            let passes = (is_close & (other.len().abs_diff(word.len()) <= SLIPS))
+                | (self.sounds[at] == our_sound)
+                | ((is_close | (lacks == 0) | (adds == 0)) & (other[0] == word[0]));
+            passing[count] = at;
+            count += usize::from(passes);
         }
-        passing[..count].iter().map(|&at| at as usize).filter(passes).collect()
+        passing.truncate(count);
+        passing
     }
 
     fn writing(&self, at: usize) -> Writing {
