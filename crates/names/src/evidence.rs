@@ -3,10 +3,12 @@
 //! Each pair of parts has a likelihood ratio: how much more often two entries of one person have those two words than
 //! two strangers do. `journal/record-linkage.md` says how the constants were chosen.
 
+use smallvec::SmallVec;
+
 use crate::name::{Agreement, Name, Role, bits};
 use crate::part::{Fit, Part};
 use crate::sounds::Script;
-use crate::spelling::{slips, slips_allowed};
+use crate::spelling::{begins_with, slips, slips_allowed};
 use crate::transliteration::{chance_of_spelling, chance_of_word};
 use crate::vocabulary::{Term, term};
 use crate::writing::Writing;
@@ -62,8 +64,8 @@ impl Population<'_> {
     }
 
     /// For each piece of a name, the share of people who have it. One bearer may be the very person, and is left out.
-    fn shares(&self, name: &Name) -> Vec<f64> {
-        let mut shares: Vec<f64> = Vec::new();
+    fn shares(&self, name: &Name) -> SmallVec<[f64; 8]> {
+        let mut shares = SmallVec::new();
         for (part, at) in name.placed_pieces() {
             let share = match part.is_joined {
                 true => shares[at.clone()].iter().product(),
@@ -203,7 +205,7 @@ fn chance_of_change(from: &Part, to: &Part) -> f64 {
     let kinds = [
         (from.is_listed_as(to), NICKNAME),
         (new.len() <= old.len() && from.is_related_to(to), RELATED_FORM),
-        (old.starts_with(new), CUT_SHORT),
+        (begins_with(old, new), CUT_SHORT),
     ];
     kinds.iter().filter(|kind| kind.0).map(|kind| kind.1).sum::<f64>()
         + slips.map_or(0.0, |slips| SLIP * power(FURTHER_SLIP, (slips as u32).saturating_sub(1)))

@@ -1,13 +1,14 @@
 //! How alike two whole names are.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::evidence::{Population, weigh};
 use crate::linkage::Linkage;
 use crate::name::{Agreement, Name};
 use crate::normal::normal_form;
 use crate::person::Person;
-use crate::spelling::{MAX_WORDS, Word, at_most, letters, resemblance, slips, sound, words};
+use crate::spelling::{MAX_WORDS, Word, at_most, joined, letters, resemblance, slips, sound, words};
 use crate::words::Words;
 
 /// Below this, two names are no match. One part in common out of two or three is just above it.
@@ -89,7 +90,7 @@ impl Sought {
         Self {
             name: Name::new(name),
             as_written: as_written(name),
-            run_together: words.concat(),
+            run_together: joined(words.iter().map(Word::as_slice)),
             words,
             sounds,
             weights,
@@ -175,8 +176,8 @@ impl Sought {
 
     /// Pairs off the words, the most alike first.
     fn part_by_part(&self, theirs: &[Word]) -> f32 {
-        let mut pairs = Vec::new();
-        let sounds: Vec<_> = theirs.iter().map(|word| sound(word)).collect();
+        let mut pairs = SmallVec::<[_; 8]>::new();
+        let sounds: SmallVec<[_; MAX_WORDS]> = theirs.iter().map(|word| sound(word)).collect();
         for (i, (ours, &our_sound)) in self.words.iter().zip(&self.sounds).enumerate() {
             let alike =
                 theirs.iter().enumerate().map(|(j, word)| (resemblance(ours, word, sounds[j] == our_sound), i, j));
@@ -184,7 +185,7 @@ impl Sought {
         }
         pairs.sort_by(|a, b| b.0.total_cmp(&a.0));
         let (mut of_query, mut of_name, mut swapped) = (0.0, 0.0, false);
-        let mut paired: Vec<(usize, usize)> = Vec::new();
+        let mut paired = SmallVec::<[(usize, usize); 4]>::new();
         for (alike, i, j) in pairs {
             if paired.iter().all(|taken| taken.0 != i && taken.1 != j) {
                 swapped |= paired.iter().any(|taken| (taken.0 < i) != (taken.1 < j));
@@ -200,7 +201,7 @@ impl Sought {
 
     /// For slips that join two words, or split one.
     fn ignoring_spaces(&self, theirs: &[Word]) -> f32 {
-        let together = theirs.concat();
+        let together = joined(theirs.iter().map(Word::as_slice));
         let length = together.len().max(self.run_together.len());
         let slips = slips(&self.run_together, &together, (length / 3).min(MAX_SLIPS_IGNORING_SPACES));
         slips.map_or(0.0, |slips| 0.98 - 1.2 * slips as f32 / length as f32)

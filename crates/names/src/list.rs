@@ -29,7 +29,7 @@ fn key(mention: &Mention) -> impl Ord + std::hash::Hash {
 }
 
 fn letter_pairs(name: &str) -> u128 {
-    let padded = [&b" "[..], &words(name).join(&b' '), b" "].concat();
+    let padded = Vec::from_iter(words(name).iter().flat_map(|word| b" ".iter().chain(word)).chain(b" ").copied());
     padded.windows(2).fold(0, |bits, pair| bits | 1 << (hash(pair.iter().copied()) >> 20 & 127))
 }
 

@@ -6,6 +6,7 @@ use crate::evidence::{Population, is_evidence, weigh};
 use crate::name::{Agreement, Name};
 use crate::part::{Fit, Part};
 use crate::sounds::Script;
+use crate::spelling::Word;
 
 /// What is remembered of words that have been looked up is forgotten at this many, which take about 5 MB.
 const MAX_REMEMBERED: usize = 30_000;
@@ -20,7 +21,7 @@ pub fn mark_covers(one: &Name, other: &Name) -> bool {
     one.compare(other) > Agreement::Different || weigh([one, other], &Population::UNKNOWN).probability >= PROTECTED_FROM
 }
 
-type Spelling = (Vec<u8>, Script, bool);
+type Spelling = (Word, Script, bool);
 
 fn spelling(part: &Part) -> Spelling {
     (part.spelt.clone(), part.script, part.is_joined)
@@ -37,7 +38,7 @@ pub struct Lookalikes<K> {
     words: [Vec<(Part, Vec<u32>)>; 2],
     positions: BTreeMap<Spelling, usize>,
     /// The positions of the names that have each [`Name::as_one_run`].
-    runs: BTreeMap<Vec<u8>, Vec<usize>>,
+    runs: BTreeMap<Word, Vec<usize>>,
     /// For a word that has been looked up, and for each list: how much of it has been searched, and what fitted.
     remembered: BTreeMap<Spelling, [(usize, Vec<u32>); 2]>,
 }

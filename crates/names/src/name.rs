@@ -3,14 +3,17 @@
 //! The parts of the two names are paired off in any order. One name may have parts that the other lacks, but a part
 //! that is contradicted makes them different names, however well the rest agree.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::ops::Range;
+
+use smallvec::SmallVec;
 
 use crate::lexicon::{is_title_or_particle, look_up};
 use crate::normal::normal_form;
 use crate::part::{Fit, Part};
 use crate::sounds::{Script, sounds};
-use crate::spelling::{Word, assimilated, written_words};
+use crate::spelling::{Word, assimilated, joined, written_words};
 use crate::writing::Writing;
 
 /// Each of these starts the name of a relative, as in "Leela Devi W/o Ram Prasad". The list is model-made.
@@ -49,7 +52,7 @@ pub(crate) enum Role {
 #[derive(Clone)]
 pub struct Name {
     is_latin: bool,
-    roles: Vec<Role>,
+    roles: SmallVec<[Role; MAX_PARTS]>,
     /// Each part, and then each run of neighbours as one word, with the positions that it covers.
     pieces: Vec<(Part, Range<usize>)>,
 }
@@ -64,34 +67,37 @@ impl Name {
         let text = &*normal_form(text);
         let (own, relative) = split_at_relation(text);
         // "Ruiz, Ana" is put in its spoken order.
-        let own = own.split_once(',').map_or_else(|| parts(own), |(last, first)| [parts(first), parts(last)].concat());
+        let (last, first) = own.split_once(',').unwrap_or(("", own));
+        let mut pieces = Vec::with_capacity(6);
+        [first, last].into_iter().for_each(|text| add_parts(text, &mut pieces));
         let is_optional = |part: &Part| is_title_or_particle(&part.spelt) && !part.is_burmese_or_khmer();
-        let mut roles: Vec<_> = own.iter().map(|it| if is_optional(it) { Role::Optional } else { Role::Own }).collect();
+        let roles = pieces.iter().map(|it| if is_optional(&it.0) { Role::Optional } else { Role::Own });
+        let mut roles: SmallVec<_> = roles.collect();
         if !roles.contains(&Role::Own) {
             roles.fill(Role::Own);
         }
-        let all: Vec<_> = own.into_iter().chain(parts(relative)).take(MAX_PARTS).collect();
-        roles.resize(all.len(), Role::Relative);
+        add_parts(relative, &mut pieces);
+        pieces.truncate(MAX_PARTS);
+        roles.resize(pieces.len(), Role::Relative);
 
-        let mut joined = Vec::new();
         for length in 2..=MAX_JOINED {
-            for (start, run) in all.windows(length).enumerate() {
-                if roles[start + length - 1] != Role::Relative {
-                    let [before @ .., first, last] = run else { continue };
-                    let changed = assimilated(&first.spelt, &last.spelt);
-                    // The Arabic article may be heard as the end of the word before it: Abdel Rahman.
-                    let ends_in_the_article = first.writing == Writing::Arabic && last.spelt == b"al";
-                    let (ending, last) = if ends_in_the_article { (&b"l"[..], first) } else { (&last.spelt[..], last) };
-                    for end in [[&first.spelt[..], ending].concat()].into_iter().chain(changed) {
-                        let spelt = before.iter().flat_map(|part| &part.spelt).copied().chain(end).collect();
-                        joined.push((Part::new(spelt, last.script, last.writing, true), start..start + length));
-                    }
-                }
+            for end in (length..=roles.len()).filter(|end| roles[end - 1] != Role::Relative) {
+                let [before @ .., (first, _), (last, _)] = &pieces[end - length..end] else { continue };
+                let changed = assimilated(&first.spelt, &last.spelt);
+                // The Arabic article may be heard as the end of the word before it: Abdel Rahman.
+                let ends_in_the_article = first.writing == Writing::Arabic && last.spelt[..] == *b"al";
+                let (ending, last) = if ends_in_the_article { (&b"l"[..], first) } else { (&last.spelt[..], last) };
+                let piece = |endings: [&[u8]; 2]| {
+                    let spelt = joined(before.iter().map(|it| &it.0.spelt[..]).chain(endings));
+                    (Part::new(&spelt, last.script, last.writing, true), end - length..end)
+                };
+                let (as_written, changed) = (piece([&first.spelt, ending]), changed.map(|it| piece([&it, b""])));
+                pieces.push(as_written);
+                pieces.extend(changed);
             }
         }
-        let single = all.into_iter().enumerate().map(|(at, part)| (part, at..at + 1));
-        let is_latin = !text.chars().any(|letter| letter.is_alphabetic() && !is_latin(letter));
-        Self { is_latin, roles, pieces: single.chain(joined).collect() }
+        let is_latin = text.is_ascii() || !text.chars().any(|letter| !is_latin(letter) && letter.is_alphabetic());
+        Self { is_latin, roles, pieces }
     }
 
     /// Whether it is a single word, apart from titles and any relative's name.
@@ -246,10 +252,10 @@ fn gaps(unpaired: u32, paired: u32) -> u32 {
 
 /// The person's own name, and then their relative's if one is given.
 fn split_at_relation(text: &str) -> (&str, &str) {
-    let lower = text.to_ascii_lowercase();
-    if !lower.contains('/') && !lower.contains(" of") {
+    if !text.contains('/') && !text.as_bytes().windows(3).any(|it| it.eq_ignore_ascii_case(b" of")) {
         return (text, "");
     }
+    let lower = text.to_ascii_lowercase();
     let stands_alone = |at: &Range<usize>| {
         text[..at.start].contains(char::is_alphanumeric)
             && lower[..at.start].ends_with([' ', ',', '('])
@@ -259,25 +265,22 @@ fn split_at_relation(text: &str) -> (&str, &str) {
     found.filter(stands_alone).min_by_key(|at| at.start).map_or((text, ""), |at| (&text[..at.start], &text[at.end..]))
 }
 
-fn parts(text: &str) -> Vec<Part> {
+fn add_parts(text: &str, pieces: &mut Vec<(Part, Range<usize>)>) {
     if !text.chars().any(char::is_alphanumeric) {
-        return Vec::new();
+        return;
     }
     let is_syllabic = text.chars().any(|letter| matches!(letter, '\u{3040}'..='\u{9fff}' | '\u{ac00}'..='\u{d7af}'));
-    let mut parts = Vec::new();
     for (word, writing) in written_words(&respell(text)) {
         let script = match word[0].is_ascii_uppercase() {
             true => Script::Unvowelled,
             false if is_syllabic => Script::Syllabic,
             false => Script::Alphabet,
         };
-        if script == Script::Alphabet && writing != Writing::Indic && is_initials(&word, text) {
-            parts.extend(word.iter().map(|&letter| Part::new(vec![letter], script, writing, false)));
-        } else {
-            parts.push(Part::new(word.to_ascii_lowercase(), script, writing, false));
+        let are_initials = script == Script::Alphabet && writing != Writing::Indic && is_initials(&word, text);
+        for part in word.chunks(if are_initials { 1 } else { word.len() }) {
+            pieces.push((Part::new(part, script, writing, false), pieces.len()..pieces.len() + 1));
         }
     }
-    parts
 }
 
 fn is_latin(letter: char) -> bool {
@@ -285,9 +288,9 @@ fn is_latin(letter: char) -> bool {
 }
 
 /// Changes what a romanisation letter by letter would get wrong.
-fn respell(text: &str) -> String {
+fn respell(text: &str) -> Cow<'_, str> {
     // The Arabic article is written as part of its word, and a romanisation may keep it, part it or drop it.
-    if text.is_ascii() {
+    if text.is_ascii() || !text.contains(['ا', 'ッ', 'っ', '＝']) {
         return text.into();
     }
     let parted = text.split(' ').map(|word| match word.strip_prefix("ال") {
@@ -295,7 +298,7 @@ fn respell(text: &str) -> String {
         _ => word.into(),
     });
     // In kana, the first of these only doubles a consonant, and the second is a hyphen.
-    parted.collect::<Vec<_>>().join(" ").replace(['ッ', 'っ'], "").replace('＝', " ")
+    parted.collect::<Vec<_>>().join(" ").replace(['ッ', 'っ'], "").replace('＝', " ").into()
 }
 
 /// Whether a word is initials without their dots, as in "Suresh KP" and "AK Sharma".

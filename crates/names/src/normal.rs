@@ -4,9 +4,10 @@
 //! interchangeably. For example, "นางบัว คำดี" and "บัว คําดี" both become "บัว คำดี".
 
 use std::borrow::Cow;
+use std::sync::LazyLock;
 
-use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
+use unicode_normalization::{IsNormalized, UnicodeNormalization, is_nfkc_quick};
 
 /// Titles that Thai, Lao, Burmese and Khmer put before a name, usually with no space. The list is model-made, and each
 /// entry comes before any that it begins with. A title that is not listed still gives a loose fit: see `Part::ends`.
@@ -23,7 +24,13 @@ pub(crate) fn normal_form(name: &str) -> Cow<'_, str> {
         return name.into();
     }
     let letters = normal_letters(name);
-    let (name, mut form) = (without_titles(letters.trim()), String::new());
+    // Only the scripts from Thai on have titles or spaces to see to.
+    if let Cow::Borrowed(letters) = letters
+        && letters.chars().all(|letter| letter < '\u{e00}')
+    {
+        return letters.trim().into();
+    }
+    let (name, mut form) = (without_titles(letters.trim()), String::with_capacity(letters.len()));
     // A Burmese name is written with a space between any of its syllables, or with none.
     for (at, letter) in name.char_indices() {
         let is_burmese_base = matches!(letter, '\u{1000}'..='\u{102a}');
@@ -39,7 +46,11 @@ pub(crate) fn normal_form(name: &str) -> Cow<'_, str> {
 
 /// Any text with one encoding for each letter, and without the marks that one writer gives and the next does not.
 pub(crate) fn normal_letters(text: &str) -> Cow<'_, str> {
-    if text.is_ascii() {
+    let is_kept = |letter| {
+        let may_be_composed = matches!(letter, '\u{e00}'..='\u{eff}');
+        !(is_unseen(letter) || is_vowel_point(letter) || may_be_composed) && usual_letter(letter) == letter
+    };
+    if text.is_ascii() || (text.chars().all(is_kept) && is_nfkc_quick(text.chars()) == IsNormalized::Yes) {
         return text.into();
     }
     let mut letters = String::with_capacity(text.len());
@@ -105,13 +116,17 @@ fn without_titles(mut name: &str) -> &str {
 }
 
 fn after_a_title(name: &str) -> Option<&str> {
-    let rest = TITLES_BEFORE.split_whitespace().find_map(|title| name.strip_prefix(title))?.trim_start();
+    static TITLES: LazyLock<Vec<&str>> = LazyLock::new(|| TITLES_BEFORE.split_whitespace().collect());
+    let rest = TITLES.iter().find_map(|title| name.strip_prefix(title))?.trim_start();
     (starts_a_syllable(rest) && rest.chars().count() > 1).then_some(rest)
 }
 
 fn before_a_title(name: &str) -> Option<&str> {
-    let mut titles = TITLES_AFTER.iter().flat_map(|&(titles, fewest)| titles.split(' ').map(move |it| (it, fewest)));
-    let (rest, fewest) = titles.find_map(|(title, fewest)| Some((name.strip_suffix(title)?.trim_end(), fewest)))?;
+    static TITLES: LazyLock<Vec<(&str, usize)>> = LazyLock::new(|| {
+        TITLES_AFTER.iter().flat_map(|&(titles, fewest)| titles.split(' ').map(move |it| (it, fewest))).collect()
+    });
+    let (rest, fewest) =
+        TITLES.iter().find_map(|&(title, fewest)| Some((name.strip_suffix(title)?.trim_end(), fewest)))?;
     (rest.chars().filter(|letter| letter.is_alphabetic()).count() >= fewest).then_some(rest)
 }
 

@@ -4,7 +4,7 @@ use crate::lexicon::{self, Known, Relation};
 use crate::sounds::{
     LeastDistance, MAX_SOUNDS, Script, SoundSet, Sounds, consonant_families, distance, is_vowel, sounds_in,
 };
-use crate::spelling::{Word, slips};
+use crate::spelling::{Word, begins_with, slips};
 use crate::writing::Writing;
 
 /// The distance in sound that is allowed for a close match and for a loose one, in tenths for each sound of the words.
@@ -33,7 +33,7 @@ pub(crate) enum Fit {
 #[derive(Clone)]
 pub(crate) struct Part {
     /// In lower-case ASCII.
-    pub spelt: Vec<u8>,
+    pub spelt: Word,
     pub script: Script,
     pub writing: Writing,
     /// It was made by joining neighbouring parts.
@@ -77,13 +77,25 @@ impl Heard<'_> {
     }
 }
 
+/// The script of a word as the index spells it, which does not tell syllabic ones apart.
+pub(crate) fn script_of(word: &[u8]) -> Script {
+    if word[0].is_ascii_uppercase() { Script::Unvowelled } else { Script::Alphabet }
+}
+
 /// A quick test of two words' consonant families, which most pairs of unrelated words fail.
 fn are_near(one: u8, other: u8) -> bool {
     (one ^ other).count_ones() <= 2
 }
 
 impl Part {
-    pub fn new(spelt: Vec<u8>, script: Script, writing: Writing, is_joined: bool) -> Self {
+    /// A word as the index spells it.
+    pub fn of_word(word: &[u8], writing: Writing) -> Self {
+        Self::new(word, script_of(word), writing, false)
+    }
+
+    pub fn new(word: &[u8], script: Script, writing: Writing, is_joined: bool) -> Self {
+        let mut spelt = Word::from_slice(word);
+        spelt.make_ascii_lowercase();
         let sounds = sounds_in(&spelt, script);
         let is_a_word = !is_joined && script != Script::Unvowelled && spelt.len() > 1;
         Self {
@@ -101,10 +113,11 @@ impl Part {
 
     /// As the index spells it.
     pub fn word(&self) -> Word {
-        match self.script {
-            Script::Unvowelled => self.spelt.to_ascii_uppercase(),
-            _ => self.spelt.clone(),
+        let mut word = Word::from_slice(&self.spelt);
+        if self.script == Script::Unvowelled {
+            word.make_ascii_uppercase();
         }
+        word
     }
 
     fn relation(&self, other: &Self) -> Relation {
@@ -269,7 +282,7 @@ impl Part {
         }
         let stem = self.sounds.strip_suffix(b"ie").or(self.sounds.strip_suffix(b"i"));
         let stem = stem.filter(|stem| stem.len() > SHORTEST_BEGINNING).unwrap_or(&self.sounds);
-        stem.len() >= SHORTEST_BEGINNING && self.sounds.len() < other.sounds.len() && other.sounds.starts_with(stem)
+        stem.len() >= SHORTEST_BEGINNING && self.sounds.len() < other.sounds.len() && begins_with(&other.sounds, stem)
     }
 }
 
@@ -283,10 +296,7 @@ mod tests {
         let listed = include_str!("../data/given-names.txt").lines().filter(|line| !line.starts_with('#'));
         let foreign = "محمد علي هدى حداد عبدالله مصطفى שרה דוד יוסף राम सीता मोहम्मद Иван Юлия สมชาย".split(' ');
         let words = listed.flat_map(|line| line.split([' ', ':'])).chain(foreign).filter(|word| !word.is_empty());
-        let part = |(word, writing): (Word, Writing)| {
-            let script = if word[0].is_ascii_uppercase() { Script::Unvowelled } else { Script::Alphabet };
-            Part::new(word.to_ascii_lowercase(), script, writing, false)
-        };
+        let part = |(word, writing): (Word, Writing)| Part::of_word(&word, writing);
         let parts = Vec::from_iter(words.flat_map(written_words).map(part));
         let mut passed = 0;
         for ours in &parts {

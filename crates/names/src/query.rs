@@ -112,7 +112,8 @@ impl Reading {
         runs.sort_by_key(|run| Reverse(run.alike));
         let mut counts = [0.0; MAX_PARTS];
         for run in &runs {
-            counts[run.part] += run.len() as f32 * (0..4).fold(run.alike as f32 / SAME as f32, |power, _| power * power);
+            counts[run.part] +=
+                run.len() as f32 * (0..4).fold(run.alike as f32 / SAME as f32, |power, _| power * power);
         }
         // A rare word says more about who is meant. The logarithm is a whole one, to be the same on every processor.
         let weights = counts.map(|count| 16.0 + ((mentions as f32 / (count + 1.0)) as u64 + 1).pow(2).ilog2() as f32);
@@ -129,12 +130,12 @@ fn respacings(words: &[Word], vocabulary: &Vocabulary) -> Vec<Vec<Word>> {
         let unknown = with.iter().map(|word| word.len()).sum::<usize>() - known;
         let slipped = words[at..at + count].iter().any(|word| word.len() < 3 || !vocabulary.knows(word));
         if unknown == 0 || (slipped && (count == 2 || known >= 3)) {
-            let with = with.iter().map(|word| word.to_vec()).collect::<Vec<_>>();
+            let with = with.iter().map(|word| Word::from_slice(word)).collect::<Vec<_>>();
             found.push((unknown > 0, Reverse(known), [&words[..at], &with, &words[at + count..]].concat()));
         }
     };
     for (at, pair) in words.windows(2).enumerate() {
-        replace(at, 2, &[&pair.concat()]);
+        replace(at, 2, &[&[&pair[0][..], &pair[1]].concat()]);
         if let Some(joined) = assimilated(&pair[0], &pair[1]) {
             replace(at, 2, &[&joined]);
             if at > 0 {

@@ -20,6 +20,8 @@ const SPARE_CANDIDATES: usize = 40;
 /// The postings cannot tell every likely name from a stranger's that shares one word with the query. So a search that
 /// has found too few names that agree looks at up to this many further candidates.
 const MAX_FURTHER_CANDIDATES: usize = 1000;
+/// So many candidates are fetched from memory at once.
+const PREFETCHED: usize = 128;
 
 /// Shows the mention with that number to a visitor, unless it has been lost.
 pub(crate) type Reader<'a> = &'a dyn Fn(u32, &mut dyn FnMut(Saved));
@@ -91,9 +93,17 @@ impl Ranking {
         let sought = Sought::new(query, words(query), frequencies.weights.clone());
         let (mut scorer, mut strangers) = (Scorer::new(&sought, &frequencies), Strangers::new(query, sought.name()));
         let (mut numbers, mut passed_over) = <(HashSet<u32, FixedState>, HashSet<u64, FixedState>)>::default();
+        numbers.reserve(candidates.len());
+        passed_over.reserve(candidates.len());
         // Repeated mentions can use up the candidates. Then there is another round, with room for more.
         let has_unread = 'rounds: loop {
-            for &(estimate, number) in candidates.iter().filter(|candidate| numbers.insert(candidate.1)) {
+            for (at, &(estimate, number)) in candidates.iter().enumerate() {
+                if let Some(resident) = inverted.resident.as_ref().filter(|_| at % PREFETCHED == 0) {
+                    resident.prefetch(candidates[at..].iter().take(PREFETCHED).map(|candidate| candidate.1));
+                }
+                if !numbers.insert(number) {
+                    continue;
+                }
                 let met = scorer.listed.len() + passed_over.len();
                 let is_further = met >= enough && estimate != SAME_WORDS;
                 let is_done = scorer.agreeing >= limit || met >= enough.saturating_add(MAX_FURTHER_CANDIDATES);
@@ -101,7 +111,7 @@ impl Ranking {
                     break 'rounds true;
                 }
                 read(number, &mut |saved| {
-                    if is_further && strangers.has_fewer_in_common(&String::from_utf8_lossy(saved.2), 2) {
+                    if is_further && str::from_utf8(saved.2).is_ok_and(|name| strangers.has_fewer_in_common(name, 2)) {
                         passed_over.insert(FixedState::default().hash_one(saved));
                     } else {
                         scorer.score(number, mention_in(saved));

@@ -29,11 +29,23 @@ impl Resident {
         }
     }
 
-    pub fn visit(&self, number: u32, visit: &mut dyn FnMut(Saved)) {
+    fn saved(&self, number: u32) -> &[u8] {
         let at = (number % CHUNK_MENTIONS) as usize;
-        let Some(chunk) = self.0.get(&(number / CHUNK_MENTIONS)).filter(|chunk| at < chunk.ends.len()) else { return };
+        let Some(chunk) = self.0.get(&(number / CHUNK_MENTIONS)).filter(|chunk| at < chunk.ends.len()) else {
+            return &[];
+        };
         let start = at.checked_sub(1).map_or(0, |before| chunk.ends[before]);
-        postcard::from_bytes(&chunk.bytes[start as usize..chunk.ends[at] as usize]).into_iter().for_each(visit);
+        &chunk.bytes[start as usize..chunk.ends[at] as usize]
+    }
+
+    pub fn visit(&self, number: u32, visit: &mut dyn FnMut(Saved)) {
+        postcard::from_bytes(self.saved(number)).into_iter().for_each(visit);
+    }
+
+    /// Brings these mentions into the processor's cache. It then waits for them together, and not for each in turn.
+    pub fn prefetch(&self, numbers: impl Iterator<Item = u32>) {
+        let all = Vec::from_iter(numbers.map(|number| self.saved(number)));
+        std::hint::black_box(all.iter().flat_map(|it| [it.first(), it.last()]).flatten().fold(0, |all, it| all ^ it));
     }
 
     pub fn drop_before(&mut self, number: u32) {

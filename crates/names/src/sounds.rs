@@ -91,7 +91,8 @@ pub(crate) fn sounds_in(mut word: &[u8], script: Script) -> Sounds {
         while listed != 0 && !begins_with(word, SPELLINGS[listed.trailing_zeros() as usize].0) {
             listed &= listed - 1;
         }
-        let (spelt, heard) = SPELLINGS.get(listed.trailing_zeros() as usize).copied().unwrap_or((&word[..1], &word[..1]));
+        let (spelt, heard) =
+            SPELLINGS.get(listed.trailing_zeros() as usize).copied().unwrap_or((&word[..1], &word[..1]));
         heard.iter().copied().for_each(&mut hear);
         word = &word[spelt.len()..];
     }
@@ -218,7 +219,8 @@ impl LeastDistance {
         let (changes, gaps) = (&CHANGES[script as usize], &GAPS[script as usize]);
         // A doubled sound may cost almost nothing.
         let counted = |at: usize| ours.get(at).filter(|&our| ours[..at].last() != Some(our));
-        let our_gaps = std::array::from_fn(|at| counted(at).map_or(0, |&our| gaps[usize::from(is_plain)][our as usize]));
+        let our_gaps =
+            std::array::from_fn(|at| counted(at).map_or(0, |&our| gaps[usize::from(is_plain)][our as usize]));
         let mut least = Self { ours: [[our_gaps; _]; _], theirs: [[0; _]; _] };
         for number in 0..4 * Self::BITS {
             let (costs, its_cost): ([u8; 16], u8) = match ALL_SOUNDS.get(number).map(|&it| usize::from(it)) {

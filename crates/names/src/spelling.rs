@@ -1,6 +1,7 @@
 //! From a name in any script to words in plain letters, and how alike two such words are.
 
 use any_ascii::any_ascii_char;
+use smallvec::SmallVec;
 
 use crate::normal::{is_syllable, normal_form};
 use crate::writing::Writing;
@@ -12,7 +13,14 @@ pub(crate) const MAX_WORDS: usize = 12;
 const MAX_SYLLABLES: usize = 6;
 
 /// A word is ASCII letters and digits. It is in capitals if its script leaves vowels unwritten.
-pub(crate) type Word = Vec<u8>;
+pub(crate) type Word = SmallVec<[u8; 16]>;
+
+/// The words run together.
+pub(crate) fn joined<'a>(words: impl IntoIterator<Item = &'a [u8]>) -> Word {
+    let mut all = Word::new();
+    words.into_iter().for_each(|word| all.extend_from_slice(word));
+    all
+}
 
 /// A name's words. There is always at least one.
 pub(crate) fn words(name: &str) -> Vec<Word> {
@@ -23,7 +31,7 @@ pub(crate) fn words(name: &str) -> Vec<Word> {
 pub(crate) fn words_of_part(part: &str) -> Option<Vec<Word>> {
     // The normal form drops titles and spaces only in the scripts from Thai on.
     let stands_alone = part.chars().all(|letter| letter < '\u{e00}' || Writing::of(letter) == Writing::Latin);
-    Some(words(part)).filter(|words| words[0] != b"0" && stands_alone)
+    Some(words(part)).filter(|words| words[0][..] != *b"0" && stands_alone)
 }
 
 /// As `words`, with the writing that each was in.
@@ -31,15 +39,22 @@ pub fn written_words(name: &str) -> Vec<(Word, Writing)> {
     let name = normal_form(name);
     // Chinese and Korean names are written as one run, of which the first syllable is the family's.
     let mut family_first = name.trim().chars().all(is_syllable);
-    let mut words = Vec::new();
+    let mut words = Vec::with_capacity(4);
     let mut word = Word::new();
     let (mut unvowelled, mut writing) = (false, Writing::Latin);
-    for letter in name.trim().chars().chain([' ']) {
-        if letter.is_ascii_alphanumeric() {
-            word.push(letter as u8);
-            continue;
+    let mut rest = name.trim();
+    let mut has_ended = false;
+    while !has_ended {
+        let plain;
+        (plain, rest) = rest.split_at(rest.bytes().take_while(u8::is_ascii_alphanumeric).count());
+        word.extend_from_slice(plain.as_bytes());
+        has_ended = rest.is_empty();
+        let mut letters = rest.chars();
+        let letter = letters.next().unwrap_or(' ');
+        rest = letters.as_str();
+        if !letter.is_ascii() {
+            word.extend(any_ascii_char(letter).bytes().filter(u8::is_ascii_alphanumeric));
         }
-        word.extend(any_ascii_char(letter).bytes().filter(u8::is_ascii_alphanumeric));
         unvowelled |= omits_vowels(letter);
         writing = writing.max(Writing::of(letter));
         if (parts_words(letter) || std::mem::take(&mut family_first)) && !word.is_empty() {
@@ -54,7 +69,7 @@ pub fn written_words(name: &str) -> Vec<(Word, Writing)> {
     }
     words.truncate(MAX_WORDS);
     if words.is_empty() {
-        words.push((b"0".to_vec(), Writing::Latin));
+        words.push((Word::from_slice(b"0"), Writing::Latin));
     }
     words
 }
@@ -66,7 +81,8 @@ pub(crate) fn divisions(name: &str) -> Vec<Vec<Word>> {
     if !(3..=MAX_SYLLABLES).contains(&letters.len()) || !letters.iter().copied().all(is_syllable) {
         return Vec::new();
     }
-    let word = |letters: &[char]| Word::from_iter(letters.iter().flat_map(|it| words(&it.to_string()).concat()));
+    let word =
+        |letters: &[char]| Word::from_iter(letters.iter().flat_map(|it| words(&it.to_string()).into_iter().flatten()));
     let in_two = (1..letters.len()).map(|at| vec![word(&letters[..at]), word(&letters[at..])]);
     let in_three = (letters.len() == 3).then(|| letters.chunks(1).map(word).collect());
     let as_given = words(name);
@@ -82,11 +98,15 @@ pub(crate) fn assimilated(first: &[u8], second: &[u8]) -> Option<Word> {
         return None;
     };
     let has_the_article = stem.is_empty() || stem.starts_with(b"abd");
-    (has_the_article && SUN_LETTERS.contains(sun)).then(|| [stem, &[*vowel, *sun], second].concat())
+    (has_the_article && SUN_LETTERS.contains(sun)).then(|| joined([stem, &[*vowel, *sun], second]))
 }
 
 pub(crate) fn parts_words(letter: char) -> bool {
-    letter.is_whitespace() || "-‐–—,./_()\"،、，・·".contains(letter)
+    letter.is_whitespace()
+        || matches!(
+            letter,
+            '-' | '‐' | '–' | '—' | ',' | '.' | '/' | '_' | '(' | ')' | '"' | '،' | '、' | '，' | '・' | '·'
+        )
 }
 
 /// Hebrew and Arabic, and the scripts of India and South-East Asia, where one vowel is implied.
@@ -197,7 +217,8 @@ impl Pattern {
             level = ((matched & rises).wrapping_add(rises) ^ rises) | matched | falls | swapped;
             let (gains, loses): (u64, u64) = (falls | !(level | rises), level & rises);
             slips = slips + (gains >> last & 1) - (loses >> last & 1);
-            (rises, falls, matched_before) = (loses << 1 | !(level | gains << 1 | 1), level & (gains << 1 | 1), matched);
+            (rises, falls, matched_before) =
+                (loses << 1 | !(level | gains << 1 | 1), level & (gains << 1 | 1), matched);
         }
         Some(slips as usize).filter(|&slips| slips <= limit)
     }

@@ -49,7 +49,8 @@ impl RecentSpellings {
                 known => known.cloned().or_else(|| older.known.remove(&wanted)),
             }
         };
-        let known = known.filter(|(_, words)| !vocabulary.may_have_spellings_from(*words, &wanted.word, wanted.writing));
+        let known =
+            known.filter(|(_, words)| !vocabulary.may_have_spellings_from(*words, &wanted.word, wanted.writing));
         let spellings = known.map_or_else(|| wanted.among(vocabulary), |(spellings, _)| spellings);
         let [newer, older] = &mut *generations();
         if 2 * newer.terms > REMEMBERED_FOR_EACH_WORD * vocabulary.len() {

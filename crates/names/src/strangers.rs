@@ -9,8 +9,8 @@ use hashbrown::HashMap;
 use crate::lexicon::is_title_or_particle;
 use crate::name::Name;
 use crate::part::Part;
-use crate::sounds::{Script, consonant_families};
-use crate::spelling::{Word, at_most, letters, resemblance, sound, words, written_words};
+use crate::sounds::consonant_families;
+use crate::spelling::{Word, at_most, joined, letters, resemblance, sound, words, written_words};
 use crate::writing::Writing;
 
 /// As many slips as a name may have when its spaces are ignored.
@@ -24,7 +24,7 @@ pub(crate) struct Strangers<'a> {
     /// Nothing if it has several.
     writing: Option<Writing>,
     /// By the text between two spaces.
-    met: HashMap<Box<str>, Token, FixedState>,
+    met: HashMap<Word, Token, FixedState>,
 }
 
 /// What is known of some words without the order of their letters.
@@ -54,13 +54,13 @@ struct Token {
 impl<'a> Strangers<'a> {
     pub fn new(query: &str, name: &'a Name) -> Self {
         let (words, first) = (words(query), name.pieces().next().map(|part| part.writing));
-        let together = words.concat();
+        let together = joined(words.iter().map(Word::as_slice));
         Self {
             name,
             run_together: Outward { length: together.len(), letters: letters(&together), families: 0 },
             words: Vec::from_iter(words.iter().map(|word| (word.clone(), sound(word)))),
             writing: first.filter(|&first| name.pieces().all(|part| part.writing == first)),
-            met: HashMap::default(),
+            met: HashMap::with_capacity_and_hasher(1024, FixedState::default()),
         }
     }
 
@@ -69,18 +69,18 @@ impl<'a> Strangers<'a> {
         let (mut alike, mut count, mut all) = (0, 0, Outward::default());
         let mut runs: [Option<Outward>; 2] = [None; 2];
         for text in name.split_whitespace() {
-            let token = match self.met.get(text) {
+            let token = match self.met.get(text.as_bytes()) {
                 Some(&token) => token,
                 None => {
                     let token = self.weigh(text);
-                    *self.met.entry(text.into()).or_insert(token)
+                    *self.met.entry(Word::from_slice(text.as_bytes())).or_insert(token)
                 }
             };
-            let joined = runs.map(|run| Some(run?.and(token.outward)));
-            if token.is_special || joined.into_iter().flatten().any(|run| self.may_be_one_part(run)) {
+            let longer = runs.map(|run| Some(run?.and(token.outward)));
+            if token.is_special || longer.into_iter().flatten().any(|run| self.may_be_one_part(run)) {
                 return false;
             }
-            runs = [Some(token.outward), joined[0]];
+            runs = [Some(token.outward), longer[0]];
             (alike, count, all) = (alike + usize::from(token.is_alike), count + 1, all.and(token.outward));
         }
         let ours = self.run_together;
@@ -110,8 +110,7 @@ impl<'a> Strangers<'a> {
         if Some(*writing) != self.writing || !stands_alone || may_be_initials || is_title_or_particle(word) {
             return special;
         }
-        let script = if word[0].is_ascii_uppercase() { Script::Unvowelled } else { Script::Alphabet };
-        let (part, its_sound) = (Part::new(word.to_ascii_lowercase(), script, *writing, false), sound(word));
+        let (part, its_sound) = (Part::of_word(word, *writing), sound(word));
         if self.name.pieces().any(|ours| ours.is_joined && ours.fit(&part).is_some()) {
             return special;
         }

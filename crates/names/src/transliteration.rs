@@ -109,7 +109,8 @@ pub(crate) fn chance_of_spelling(word: &[u8], writing: Writing, latin: &[u8]) ->
 
 /// `latin` has at most `LETTERS`.
 fn chance_of_writing<const LETTERS: usize>(model: &Model, word: &[u8], latin: &[u8]) -> f64 {
-    let symbols: [usize; LETTERS] = std::array::from_fn(|at| latin.get(at).map_or(0, |&it| symbol(it).min(SYMBOLS - 1)));
+    let symbols: [usize; LETTERS] =
+        std::array::from_fn(|at| latin.get(at).map_or(0, |&it| symbol(it).min(SYMBOLS - 1)));
     // The probability that the slots so far have written nothing, and exactly the first N + 1 letters.
     let (mut blank, mut written) = (1.0, [0.0; LETTERS]);
     for [before, letter, after] in contexts(word) {

@@ -11,8 +11,8 @@ use hashbrown::HashTable;
 use crate::evidence::ratio_across;
 use crate::lexicon::{courtesy_names, is_courtesy_name, other_forms};
 use crate::outline::Outline;
-use crate::part::{Fit, Part, SHORTEST_BEGINNING};
-use crate::sounds::{Script, SoundSet, Sounds, consonant_families, sounds_in};
+use crate::part::{Fit, Part, SHORTEST_BEGINNING, script_of};
+use crate::sounds::{SoundSet, Sounds, consonant_families, sounds_in};
 use crate::spelling::{MAX_LETTERS, Pattern, at_most, hash, letters, slips_allowed, sound};
 use crate::writing::Writing;
 
@@ -57,10 +57,6 @@ fn best(mut spellings: Vec<(Term, f32)>, limit: usize) -> Vec<(Term, f32)> {
     spellings
 }
 
-fn as_part(word: &[u8], writing: Writing) -> Part {
-    Part::new(word.to_ascii_lowercase(), script_of(word), writing, false)
-}
-
 fn heard(word: &[u8]) -> Sounds {
     let lower = ArrayVec::<_, MAX_LETTERS>::from_iter(word.iter().take(MAX_LETTERS).map(u8::to_ascii_lowercase));
     sounds_in(&lower, script_of(word))
@@ -85,10 +81,6 @@ fn sift<I: Iterator<Item = bool>>(all: Range<usize>, test: impl Fn(Range<usize>)
             bits &= bits - 1;
         }
     }
-}
-
-fn script_of(word: &[u8]) -> Script {
-    if word[0].is_ascii_uppercase() { Script::Unvowelled } else { Script::Alphabet }
 }
 
 fn tagged_words(text: &[u8]) -> impl Iterator<Item = (&[u8], Writing)> {
@@ -178,7 +170,8 @@ impl Vocabulary {
     /// Whether `resembling`, `related` or `sounding_like` may give something else than when it had only `from` words.
     pub fn may_have_spellings_from(&self, from: usize, word: &[u8], writing: Writing) -> bool {
         let forms = Vec::from_iter(other_forms(word).chain(courtesy_names().filter(|_| is_courtesy_name(word))));
-        let is_related = |new: &[u8]| new.len() == 1 || new.get(..BEGINNING) == word.get(..BEGINNING) || forms.contains(&new);
+        let is_related =
+            |new: &[u8]| new.len() == 1 || new.get(..BEGINNING) == word.get(..BEGINNING) || forms.contains(&new);
         self.len() - from > MAX_WORDS_CHECKED
             || (from..self.len()).any(|at| is_related(self.word(at)))
             || !self.spelt_like(word, from).is_empty()
@@ -194,7 +187,7 @@ impl Vocabulary {
             word.first_chunk().filter(|_| word[0].is_ascii_lowercase()).and_then(|it| self.by_beginning.get(it));
         let mut others = Vec::from_iter(alike.into_iter().flatten().map(|&at| self.word(at as usize)));
         others.sort_by_cached_key(|other| Reverse(other.iter().zip(word).take_while(|(a, b)| a == b).count()));
-        let part = |word: &[u8]| as_part(word, writing);
+        let part = |word: &[u8]| Part::of_word(word, writing);
         let (ours, weighed) = (part(word), others.into_iter().take(limit * WEIGHED_FOR_EACH));
         let agreeing = weighed.filter(|other| ours.fit(&part(other)) > Some(Fit::Initial));
         let courtesies = courtesy_names().filter(|_| is_courtesy_name(word));
@@ -206,7 +199,7 @@ impl Vocabulary {
     /// Every word that agrees with this one, however it begins and in whichever writing: Esteban for Steven.
     /// It skips the first `from` words that were learnt.
     pub fn sounding_like(&self, word: &[u8], writing: Writing, from: usize) -> Vec<(Term, f32)> {
-        let ours = as_part(word, writing);
+        let ours = Part::of_word(word, writing);
         let (may_sound_alike, mut positions) = (ours.sound_test(), Vec::new());
         for (_, words) in self.by_families.iter().filter(|(families, _)| ours.may_be_near(**families)) {
             let start = if from == 0 { 0 } else { words.partition_point(|it| (it.0 as usize) < from) };
@@ -225,7 +218,7 @@ impl Vocabulary {
         }
         positions.sort_unstable();
         positions.dedup();
-        positions.retain(|&at| ours.fit(&as_part(self.word(at), self.writing(at))) > Some(Fit::Initial));
+        positions.retain(|&at| ours.fit(&Part::of_word(self.word(at), self.writing(at))) > Some(Fit::Initial));
         positions.into_iter().map(|at| (term(self.word(at)), BY_SOUND)).collect()
     }
 
@@ -275,7 +268,8 @@ impl Vocabulary {
             _ => self.candidates::<3>(word, from),
         };
         let (pattern, our_sound) = (Pattern::new(word), sound(word));
-        let weighed = candidates.into_iter().map(|at| (at, pattern.resemblance(self.word(at), self.sounds[at] == our_sound)));
+        let weighed =
+            candidates.into_iter().map(|at| (at, pattern.resemblance(self.word(at), self.sounds[at] == our_sound)));
         weighed.filter(|&(_, alike)| alike > 0.0 && alike < 1.0).map(|(at, it)| (term(self.word(at)), it)).collect()
     }
 
@@ -296,7 +290,8 @@ impl Vocabulary {
         let mut count = 0;
         for nth in 0..passing.len() {
             let at = passing[nth];
-            let (other, theirs) = (self.word(at), u64::from(self.letters[1][at]) << 32 | u64::from(self.letters[0][at]));
+            let (other, theirs) =
+                (self.word(at), u64::from(self.letters[1][at]) << 32 | u64::from(self.letters[0][at]));
             let (lacks, adds) = (ours & !theirs, theirs & !ours);
             let is_close = at_most(lacks, SLIPS) & at_most(adds, SLIPS);
             let passes = (is_close & (other.len().abs_diff(word.len()) <= SLIPS))
