@@ -29,7 +29,7 @@ fn main() {
         for (latin, (word, writing)) in [(&latin[0], &other[0]), (&latin[latin.len() - 1], &other[other.len() - 1])] {
             let is_plain = word.iter().chain(&latin.0).all(u8::is_ascii_alphabetic);
             if is_plain && (*writing != Writing::Latin || *word != latin.0) {
-                *all.entry(*writing).or_default().entry((word.clone(), latin.0.clone())).or_default() += 1.0;
+                *all.entry(*writing).or_default().entry((word.to_vec(), latin.0.to_vec())).or_default() += 1.0;
             }
         }
     }
