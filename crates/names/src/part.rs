@@ -1,8 +1,10 @@
 //! One part of a name, such as a given name or a surname, and how well two parts agree.
 
 use crate::lexicon::{self, Known, Relation};
-use crate::sounds::{LeastDistance, MAX_SOUNDS, Script, consonant_families, distance, is_vowel, sounds_in};
-use crate::spelling::{Word, slips};
+use crate::sounds::{
+    LeastDistance, MAX_SOUNDS, Script, SoundSet, Sounds, consonant_families, distance, is_vowel, sounds_in,
+};
+use crate::spelling::{Word, begins_with, slips};
 use crate::writing::Writing;
 
 /// The distance in sound that is allowed for a close match and for a loose one, in tenths for each sound of the words.
@@ -31,12 +33,12 @@ pub(crate) enum Fit {
 #[derive(Clone)]
 pub(crate) struct Part {
     /// In lower-case ASCII.
-    pub spelt: Vec<u8>,
+    pub spelt: Word,
     pub script: Script,
     pub writing: Writing,
     /// It was made by joining neighbouring parts.
     pub is_joined: bool,
-    sounds: Vec<u8>,
+    sounds: Sounds,
     families: u8,
     pub has_digits: bool,
     is_courtesy_name: bool,
@@ -75,13 +77,25 @@ impl Heard<'_> {
     }
 }
 
+/// The script of a word as the index spells it, which does not tell syllabic ones apart.
+pub(crate) fn script_of(word: &[u8]) -> Script {
+    if word[0].is_ascii_uppercase() { Script::Unvowelled } else { Script::Alphabet }
+}
+
 /// A quick test of two words' consonant families, which most pairs of unrelated words fail.
 fn are_near(one: u8, other: u8) -> bool {
     (one ^ other).count_ones() <= 2
 }
 
 impl Part {
-    pub fn new(spelt: Vec<u8>, script: Script, writing: Writing, is_joined: bool) -> Self {
+    /// A word as the index spells it.
+    pub fn of_word(word: &[u8], writing: Writing) -> Self {
+        Self::new(word, script_of(word), writing, false)
+    }
+
+    pub fn new(word: &[u8], script: Script, writing: Writing, is_joined: bool) -> Self {
+        let mut spelt = Word::from_slice(word);
+        spelt.make_ascii_lowercase();
         let sounds = sounds_in(&spelt, script);
         let is_a_word = !is_joined && script != Script::Unvowelled && spelt.len() > 1;
         Self {
@@ -99,10 +113,11 @@ impl Part {
 
     /// As the index spells it.
     pub fn word(&self) -> Word {
-        match self.script {
-            Script::Unvowelled => self.spelt.to_ascii_uppercase(),
-            _ => self.spelt.clone(),
+        let mut word = Word::from_slice(&self.spelt);
+        if self.script == Script::Unvowelled {
+            word.make_ascii_uppercase();
         }
+        word
     }
 
     fn relation(&self, other: &Self) -> Relation {
@@ -185,10 +200,9 @@ impl Part {
         self.families
     }
 
-    /// Whether a word with these sounds, script and writing may fit this by more than a list or a slip. It is much
-    /// quicker than making that word's `Part`, and passes every word that does, if that `may_be_near` too.
-    pub fn sound_test(&self) -> impl Fn(&[u8], Script, &dyn Fn() -> Writing) -> bool {
-        let bounds = [Script::Alphabet, Script::Unvowelled, Script::Syllabic].map(|script| {
+    /// A test of a few nanoseconds, which passes every word that `is_heard_as` this one, and few others.
+    pub fn sound_test(&self) -> impl Fn(SoundSet) -> bool {
+        let bounds = [Script::Alphabet, Script::Unvowelled].map(|script| {
             let terms = |sounds| self.heard().terms(Heard { sounds, script, writing: Writing::Latin });
             let compared_in = terms(&[]).2;
             // An Arabic word's last sound may be left off, which saves at most its gap.
@@ -197,11 +211,16 @@ impl Part {
                 std::array::from_fn(|length| terms(&[0; MAX_SOUNDS][..length]).3[1] + slack);
             (LeastDistance::new(&self.sounds, compared_in, self.script <= script), allowed)
         });
-        move |sounds, script, writing| {
-            let (least, allowed) = &bounds[script as usize];
-            least.to(sounds) <= allowed[sounds.len()]
-                && self.heard().fit(Heard { sounds, script, writing: writing() }).is_some()
+        move |theirs| {
+            let (least, allowed) = &bounds[usize::from(theirs.is_unvowelled())];
+            least.to(theirs) <= allowed[theirs.len()]
         }
+    }
+
+    /// Whether a word with these sounds fits this by more than a list or a slip, if it `may_be_near` too. It is quicker
+    /// than making that word's `Part`.
+    pub fn is_heard_as(&self, sounds: &[u8], script: Script, writing: Writing) -> bool {
+        self.heard().fit(Heard { sounds, script, writing }).is_some()
     }
 
     /// Whether a word with these consonant families is worth a `sound_test`.
@@ -263,7 +282,7 @@ impl Part {
         }
         let stem = self.sounds.strip_suffix(b"ie").or(self.sounds.strip_suffix(b"i"));
         let stem = stem.filter(|stem| stem.len() > SHORTEST_BEGINNING).unwrap_or(&self.sounds);
-        stem.len() >= SHORTEST_BEGINNING && self.sounds.len() < other.sounds.len() && other.sounds.starts_with(stem)
+        stem.len() >= SHORTEST_BEGINNING && self.sounds.len() < other.sounds.len() && begins_with(&other.sounds, stem)
     }
 }
 
@@ -273,21 +292,21 @@ mod tests {
     use crate::spelling::written_words;
 
     #[test]
-    fn the_sound_test_passes_just_the_words_that_fit_by_sound() {
+    fn the_sound_test_passes_every_word_that_fits_by_sound_and_few_others() {
         let listed = include_str!("../data/given-names.txt").lines().filter(|line| !line.starts_with('#'));
         let foreign = "محمد علي هدى حداد عبدالله مصطفى שרה דוד יוסף राम सीता मोहम्मद Иван Юлия สมชาย".split(' ');
         let words = listed.flat_map(|line| line.split([' ', ':'])).chain(foreign).filter(|word| !word.is_empty());
-        let part = |(word, writing): (Word, Writing)| {
-            let script = if word[0].is_ascii_uppercase() { Script::Unvowelled } else { Script::Alphabet };
-            Part::new(word.to_ascii_lowercase(), script, writing, false)
-        };
+        let part = |(word, writing): (Word, Writing)| Part::of_word(&word, writing);
         let parts = Vec::from_iter(words.flat_map(written_words).map(part));
+        let mut passed = 0;
         for ours in &parts {
             let test = ours.sound_test();
             for theirs in &parts {
-                let passes = test(&theirs.sounds, theirs.script, &|| theirs.writing);
-                assert_eq!(passes, ours.fit_by_sound(theirs).is_some(), "{:?}, {:?}", ours.spelt, theirs.spelt);
+                let passes = test(SoundSet::of(&theirs.sounds, theirs.script));
+                assert!(passes || ours.fit_by_sound(theirs).is_none(), "{:?}, {:?}", ours.spelt, theirs.spelt);
+                passed += usize::from(passes);
             }
         }
+        assert!(passed < parts.len().pow(2) / 10, "it passed {passed}");
     }
 }
