@@ -47,7 +47,7 @@ pub use self::cores::may_vouch;
 pub use self::cuts::Cuts;
 pub use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future, keep_latest_dates};
 use self::dates::{Written, date_of, next_date};
-pub use self::deltas::{Coded, DeltaReceiver, DeltaSender};
+pub use self::deltas::{Coded, DeltaTerms, Deltas, KeptModels};
 pub use self::entry::{Chain, Entry, Handed, PreviousHash, Proof, StreamProof, Write};
 pub use self::floor::{Base, BaseTrailer};
 pub use self::form::Form;

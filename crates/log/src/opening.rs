@@ -7,7 +7,7 @@ use floodline_context::version::Span;
 use floodline_context::workers::{Job, Workers};
 use floodline_membership::Membership;
 
-use super::deltas::{DeltaReceiver, Restored};
+use super::deltas::{Deltas, Restored};
 use super::segment::Segment;
 use super::verifying::{Verification, Verifying};
 
@@ -29,13 +29,7 @@ impl Opening {
         Self(Stage::Verifying(Verifying::begin(bytes, None, membership, workers)))
     }
 
-    pub fn of_delta(
-        span: Span,
-        delta: Vec<u8>,
-        link: &DeltaReceiver,
-        membership: &Membership,
-        workers: &Workers,
-    ) -> Self {
+    pub fn of_delta(span: Span, delta: &[u8], link: &Deltas, membership: &Membership, workers: &Workers) -> Self {
         Self(Stage::Restoring(link.restore((&membership.checks, workers), span, delta)))
     }
 

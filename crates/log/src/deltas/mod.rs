@@ -1,78 +1,80 @@
-//! A *delta* is a segment or a core that is coded against those that crossed the same link before it, whatever their streams.
+//! A *delta* is a segment or a core that is coded against those that the same peer was sent before it, whatever their streams.
 //!
-//! Both ends of a link build the same model from what crosses it, and forget that model when the link ends. So the busier a
-//! contact is, the fewer bytes each update takes, and nothing has to be stored, spread or trusted. The receiver turns a delta
-//! back into a segment that decodes alone, and verifies that as usual. See journal/priming-the-coder.md.
+//! Both ends of a link build the same model from what crosses it, starting from one segment in its stored form, the *primer*.
+//! So the busier a contact is, the fewer bytes each update takes. If a contact is too short for its summaries, both ends keep
+//! their models in memory for the next one. No model is stored, spread or trusted: the receiver turns a delta back into a
+//! segment that decodes alone, and verifies that as usual. See journal/priming-the-coder.md.
 
+mod model;
+mod receiving;
+mod sending;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use floodline_context::Checks;
 use floodline_context::rows::{decode, encode};
 use floodline_context::version::Span;
 use floodline_context::workers::{Job, Workers};
-use floodline_record::{Coder, Digests, Update, Writer, unpack};
+use floodline_record::Update;
 use serde::{Deserialize, Serialize};
 
-use crate::segment::Runs;
-use crate::signed_past::WriterSignature;
-use crate::{Form, PreviousHash, Proof, Sealed, Segment};
+use self::receiving::Receiving;
+use self::sending::Sending;
 
-/// A delta that is cut short is wasted, since no other link has its model. So a segment larger than this goes as a delta only
-/// once the link has carried twice its size, and has thus shown that it lasts.
+/// No other carrier can finish a delta that is cut short. So a segment larger than this goes as a delta only once the link has
+/// carried twice its size, and has thus shown that it lasts.
 const SMALL_SEGMENT_BYTES: usize = 16 << 10;
-/// About what the model takes to remember the end of one writer's chain.
-const TIE_BYTES: usize = 40;
+/// The most deltas that a receiver may be sent again to catch up.
+const MAX_LESSONS: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 struct Delta {
-    /// The model starts afresh, from the last segment that crossed the link in its stored form.
-    restarts: bool,
-    /// The runs that start where their writers' last runs on this link ended, by their numbers.
-    tied: Vec<(u32, WriterSignature)>,
-    /// The segment without those runs, and with its updates coded by the model.
-    sealed: Sealed,
+    start: Start,
+    #[serde(with = "serde_bytes")]
+    abridged: Vec<u8>,
 }
 
-/// What the segments on one direction of a link have taught.
-#[derive(Default)]
-struct Model {
-    coder: Coder,
-    /// The head of each writer's hash chain.
-    ties: BTreeMap<Writer, PreviousHash>,
+/// The model that a delta is coded with.
+#[derive(Serialize, Deserialize)]
+enum Start {
+    /// The one that the delta before it left.
+    Continue,
+    /// A new one, which has learnt the last segment that crossed in its stored form.
+    Afresh,
+    /// The one from an earlier link, once it has learnt these, which were on their way when that link was cut.
+    CatchUp(Vec<Lesson>),
 }
 
-/// One end's state. A link that carries a single segment never builds a model.
-#[derive(Default)]
-struct End {
-    model: Option<Model>,
-    /// The last segment that crossed in its stored form and from its first byte.
-    primer: Option<Vec<u8>>,
+/// What a model learns from one delta.
+#[derive(Clone, Serialize, Deserialize)]
+struct Lesson {
+    span: Span,
+    #[serde(with = "serde_bytes")]
+    abridged: Vec<u8>,
 }
 
-/// It is shared with the worker that is coding a segment. A link codes one segment at a time, so nothing waits for the lock.
-#[derive(Clone, Default)]
-struct SharedEnd(Arc<Mutex<End>>);
+/// A hash of a model's primer and of every lesson since, which names its state.
+#[derive(Clone, Copy)]
+struct Fingerprint([u8; 32]);
 
-/// The sending end of a link.
-#[derive(Default)]
-pub struct DeltaSender {
-    end: SharedEnd,
-    /// The most memory that both ends will give the model. Zero if either takes no deltas.
-    pub model_bytes: usize,
-    /// The stored size of the segments so far.
-    carried: usize,
-    /// How many updates have been coded since a worker last did it.
-    coded_here: u32,
-}
+/// Enough of a fingerprint for one peer to tell its own few models apart.
+type Mark = [u8; 6];
 
-/// The receiving end of a link. It must be given every segment and delta that comes, even one of no use.
-pub struct DeltaReceiver {
-    end: SharedEnd,
+/// What restoring a delta gives. A simulated sender leaves it for its receiver, which is then spared the work.
+struct Outcome {
+    stored: Vec<u8>,
     model_bytes: usize,
+}
+
+/// What a device tells the peer whose log it follows.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DeltaTerms {
+    /// The memory that I will give the model of your deltas. Zero if I take none.
+    model_kb: u32,
+    /// The model that I have of them now.
+    kept: Option<Mark>,
 }
 
 /// A segment in the form in which it crosses a link.
@@ -88,169 +90,140 @@ pub struct Restored {
     pub updates: Option<Vec<Update>>,
 }
 
-impl SharedEnd {
-    fn lock(&self) -> MutexGuard<'_, End> {
-        self.0.lock().expect("a worker has panicked")
+/// One device's end of a link, in both directions. It must be given every segment and delta that crosses, even one of no use.
+pub struct Deltas {
+    /// The most memory for each direction's model. Zero if the link has no deltas.
+    model_bytes: usize,
+    /// The same, or less if the peer says so. Missing until it has.
+    agreed_bytes: Option<usize>,
+    /// The stored size of the segments that have been sent.
+    carried: usize,
+    /// How many updates have been coded since a worker last did it.
+    coded_here: u32,
+    // A worker has one of these while it codes a segment. Each direction codes one at a time, so nothing waits for a lock.
+    sending: Arc<Mutex<Sending>>,
+    receiving: Arc<Mutex<Receiving>>,
+}
+
+/// The models that a link has left for the next one to the same peer.
+#[derive(Default)]
+pub struct KeptModels {
+    sent: Option<sending::Course>,
+    received: Option<receiving::Course>,
+}
+
+fn lock<T>(end: &Mutex<T>) -> MutexGuard<'_, T> {
+    end.lock().expect("a worker has panicked")
+}
+
+impl Fingerprint {
+    fn of(primer: &[u8]) -> Self {
+        Self(*blake3::hash(primer).as_bytes())
+    }
+
+    fn after(self, lesson: &Lesson) -> Self {
+        Self(*blake3::keyed_hash(&self.0, &encode(lesson)).as_bytes())
+    }
+
+    fn mark(self) -> Mark {
+        std::array::from_fn(|at| self.0[at])
+    }
+
+    /// The outcome of the delta that led to this state, if another replica in the process holds it, or else `own`.
+    fn share(self, checks: &Checks, own: Option<Outcome>) -> Arc<Option<Outcome>> {
+        checks.while_in_use(&[b"delta", &self.0], || Arc::new(own))
     }
 }
 
-impl DeltaSender {
+impl KeptModels {
+    /// About how much memory they take.
+    pub fn bytes(&self) -> usize {
+        self.sent.as_ref().map_or(0, |it| it.model.bytes() * 3 / 2)
+            + self.received.as_ref().map_or(0, |it| it.model_bytes)
+    }
+}
+
+impl Deltas {
+    pub fn new(model_bytes: usize, KeptModels { sent, received }: KeptModels) -> Self {
+        let sending = Sending { primer: None, course: sent };
+        let receiving = Receiving { primer: None, course: received.filter(|it| it.model_bytes <= model_bytes) };
+        let (sending, receiving) = (Arc::new(Mutex::new(sending)), Arc::new(Mutex::new(receiving)));
+        Self { model_bytes, agreed_bytes: None, carried: 0, coded_here: 0, sending, receiving }
+    }
+
+    /// The link has ended. A model that has been worth keeping once is kept until it is full.
+    pub fn close(self, is_worth_keeping: bool) -> KeptModels {
+        // A model that a worker still has is about to change.
+        let sent = Arc::into_inner(self.sending).and_then(|end| end.into_inner().ok()?.course);
+        let received = Arc::into_inner(self.receiving).and_then(|end| end.into_inner().ok()?.course);
+        let mut kept = KeptModels {
+            sent: sent.filter(|it| is_worth_keeping || it.is_worth_keeping),
+            received: received.filter(|it| is_worth_keeping || it.is_worth_keeping),
+        };
+        kept.sent.iter_mut().for_each(|it| it.is_worth_keeping = true);
+        kept.received.iter_mut().for_each(|it| it.is_worth_keeping = true);
+        kept
+    }
+
+    pub fn model_bytes(&self) -> usize {
+        self.model_bytes
+    }
+
+    pub fn terms(&self) -> DeltaTerms {
+        // If a worker has the model, the peer has had these terms already.
+        let kept = self.receiving.try_lock().ok().and_then(|end| Some(end.course.as_ref()?.fingerprint.mark()));
+        DeltaTerms { model_kb: (self.model_bytes >> 10) as u32, kept }
+    }
+
+    /// Only a peer's first terms count, since deltas may be on their way when it repeats them.
+    pub fn take_terms(&mut self, terms: &DeltaTerms) {
+        if self.agreed_bytes.is_none() {
+            let bytes = self.model_bytes.min((terms.model_kb as usize).saturating_mul(1 << 10));
+            let course = &mut lock(&self.sending).course;
+            *course = course.take().filter(|it| it.model.bytes() <= bytes).and_then(|it| it.resume(terms.kept?));
+            self.agreed_bytes = Some(bytes);
+        }
+    }
+
     /// Codes a stored segment, all of which will be sent next. With `must_be_resumable` it stays as it is.
-    pub fn code(
+    pub fn send(
         &mut self,
         (checks, workers): (&Checks, &Workers),
         span: Span,
         stored: Vec<u8>,
         must_be_resumable: bool,
     ) -> Job<Coded> {
+        let Some(model_bytes @ 1..) = self.agreed_bytes else { return Job::Done(Coded::Stored(stored)) };
         let is_small = stored.len() <= SMALL_SEGMENT_BYTES.max(self.carried / 2);
         self.carried += stored.len();
-        if self.model_bytes == 0 {
-            *self.end.lock() = End::default();
-            return Job::Done(Coded::Stored(stored));
-        } else if must_be_resumable || !is_small {
-            return Job::Done(self.end.lock().send_stored(stored));
+        if must_be_resumable || !is_small {
+            return Job::Done(lock(&self.sending).send_stored(stored));
         }
         // A run of small segments would keep clients waiting as long as one large one does.
         let updates = self.coded_here.saturating_add(span.last.saturating_sub(span.first)).saturating_add(1);
         self.coded_here = if workers.take_on(updates) { 0 } else { updates };
-        let (end, checks, model_bytes) = (self.end.clone(), checks.clone(), self.model_bytes);
+        let (end, checks) = (self.sending.clone(), checks.clone());
         workers.start(updates, move || {
-            let mut end = end.lock();
-            end.compress(&checks, &stored, model_bytes).map_or_else(|| end.send_stored(stored), Coded::Delta)
+            let mut end = lock(&end);
+            end.delta_of(&checks, span, &stored, model_bytes).map_or_else(|| end.send_stored(stored), Coded::Delta)
         })
-    }
-}
-
-impl DeltaReceiver {
-    /// It takes no deltas if `model_bytes` is zero.
-    pub fn new(model_bytes: usize) -> Self {
-        Self { end: SharedEnd::default(), model_bytes }
-    }
-
-    /// The most memory that it gives the model, which the sender must be told.
-    pub fn model_bytes(&self) -> usize {
-        self.model_bytes
     }
 
     /// Notes a segment that has come in its stored form, and all by this link.
-    pub fn note_stored(&self, stored: &[u8]) {
-        self.end.lock().primer = (self.model_bytes > 0).then(|| stored.to_vec());
+    pub fn receive_stored(&self, stored: &[u8]) {
+        lock(&self.receiving).primer = (self.model_bytes > 0).then(|| stored.to_vec());
     }
 
-    /// Nothing if the delta is not what an honest sender would have made.
+    /// Nothing if no honest sender would have made this delta.
     pub(super) fn restore(
         &self,
         (checks, workers): (&Checks, &Workers),
         span: Span,
-        delta: Vec<u8>,
+        delta: &[u8],
     ) -> Job<Option<Restored>> {
-        let (end, checks, model_bytes) = (self.end.clone(), checks.clone(), self.model_bytes);
-        workers.start(span.last.saturating_sub(span.first), move || {
-            let (sealed, digests, updates) = end.lock().expand(&delta, model_bytes)?;
-            let packed = key_frame(&checks, &updates, digests);
-            // The adaptive coder checks that its bytes decode to just what it was given. Packing as columns does not.
-            let updates = Coder::digests_of(&packed).map(|_| updates);
-            (sealed.span == span).then(|| Restored { bytes: encode(&Sealed { packed, ..sealed }), updates })
-        })
-    }
-}
-
-fn key_frame(checks: &Checks, updates: &[Update], digests: Digests) -> Vec<u8> {
-    let pack = || Ok::<_, std::convert::Infallible>(Coder::default().encode(updates, digests));
-    let input = if checks.is_shared() { encode(&(digests, updates)) } else { Vec::new() };
-    let Ok(packed) = checks.once(&[b"key frame", &input], pack);
-    Arc::unwrap_or_clone(packed)
-}
-
-impl End {
-    fn send_stored(&mut self, stored: Vec<u8>) -> Coded {
-        self.primer = Some(stored.clone());
-        Coded::Stored(stored)
-    }
-
-    /// Nothing if the segment should go as it is.
-    fn compress(&mut self, checks: &Checks, stored: &[u8], model_bytes: usize) -> Option<Vec<u8>> {
-        // An edition's signatures cover its packed bytes. What is packed as columns is too bulky for a model.
-        let mut sealed = decode(stored).filter(|it: &Sealed| !matches!(it.form, Form::Edition(_)))?;
-        let (digests, restarts) = (Coder::digests_of(&sealed.packed)?, self.model.is_none());
-        let mut model = self.model.take().or_else(|| Model::primed(&self.primer.take()?))?;
-
-        let opened = Segment::recall(stored, checks);
-        let unpacked = if opened.is_some() { Vec::new() } else { unpack(&sealed.packed).ok()? };
-        let updates = Vec::from_iter(opened.iter().flat_map(|it| &it.updates).map(Arc::as_ref).chain(&unpacked));
-        sealed.packed = model.coder.encode(updates.iter().copied(), digests);
-
-        let (mut runs, mut tied) = (std::mem::take(&mut sealed.runs).into_iter(), Vec::new());
-        if sealed.form.is_whole() {
-            model.follow_runs(updates, |number, expected| {
-                let run = runs.next()?;
-                let before = run.before;
-                if expected == Some(before) {
-                    tied.push((number, run.signature));
-                } else {
-                    sealed.runs.push(run);
-                }
-                Some(before)
-            })?;
-        }
-        self.model = Some(model).filter(|model| model.bytes() <= model_bytes);
-        Some(encode(&Delta { restarts, tied, sealed }))
-    }
-
-    /// Undoes [`Self::compress`], but for packing the updates again.
-    fn expand(&mut self, delta: &[u8], model_bytes: usize) -> Option<(Sealed, Digests, Vec<Update>)> {
-        let (model, Delta { restarts, tied, mut sealed }) = (self.model.take(), decode(delta)?);
-        let mut model = if restarts { Model::primed(&self.primer.take()?) } else { model }?;
-        let updates = model.coder.decode(&sealed.packed).ok()?;
-        if sealed.form.is_whole() {
-            let (mut runs, mut tied) = (std::mem::take(&mut sealed.runs).into_iter(), tied.into_iter().peekable());
-            model.follow_runs(&updates, |number, expected| {
-                sealed.runs.push(match tied.next_if(|(tied, _)| *tied == number) {
-                    Some((_, signature)) => Proof { before: expected?, signature },
-                    None => runs.next()?,
-                });
-                sealed.runs.last().map(|run| run.before)
-            })?;
-        }
-        self.model = Some(model).filter(|model| model.bytes() <= model_bytes);
-        let digests = Coder::digests_of(&sealed.packed).unwrap_or(Digests::Kept);
-        Some((sealed, digests, updates))
-    }
-}
-
-impl Model {
-    fn primed(stored: &[u8]) -> Option<Self> {
-        let (Sealed { packed, runs, form, .. }, mut model) = (decode(stored)?, Self::default());
-        Coder::digests_of(&packed)?;
-        let updates = model.coder.decode(&packed).ok()?;
-        if form.is_whole() {
-            model.follow_runs(&updates, |number, _| Some(runs.get(number as usize)?.before))?;
-        }
-        Some(model)
-    }
-
-    /// Both ends get the same figure. The sender also has an index of its words, which takes up to half as much again.
-    fn bytes(&self) -> usize {
-        self.coder.bytes() + TIE_BYTES * self.ties.len()
-    }
-
-    /// Extends each writer's hash chain. `start` is given each run's number and the end of its writer's last run, and returns
-    /// the hash that the run starts from.
-    fn follow_runs<'a>(
-        &mut self,
-        updates: impl IntoIterator<Item = &'a Update>,
-        mut start: impl FnMut(u32, Option<PreviousHash>) -> Option<PreviousHash>,
-    ) -> Option<()> {
-        let (mut numbers, mut begun) = (Runs::default(), 0);
-        for update in updates {
-            let mut before = self.ties.get(&update.id.writer).copied();
-            if numbers.of(update.id) == begun as usize {
-                before = Some(start(begun, before)?);
-                begun += 1;
-            }
-            self.ties.insert(update.id.writer, before?.written(update).as_previous());
-        }
-        Some(())
+        let Some(delta) = decode::<Delta>(delta) else { return Job::Done(None) };
+        let updates = if let Start::CatchUp(_) = delta.start { u32::MAX } else { span.last.saturating_sub(span.first) };
+        let (end, checks, model_bytes) = (self.receiving.clone(), checks.clone(), self.model_bytes);
+        workers.start(updates, move || lock(&end).restore(&checks, span, delta, model_bytes))
     }
 }
