@@ -4,3 +4,40 @@
 
 With cores, where do the hours go between a sighting and its last shelter, at full size? One `basin` needs 33 GB and over two hours of CPU, and each `fork` half an hour,
 so they are played side by side on machines of 8 cores: one for each `fork`, and four for `basin`.
+
+## Method
+
+Each run is `floodline-lab sim` at the preset's full size, in a release build, with seed 1 unless said. `province` itself was not played: `basin`, at a tenth of its camps and load, is the largest here.
+The *limit* is the earliest arrival over the scenario's own contacts with unlimited bandwidth and no computing, as the benchmark's scorer counts it. The machines are the shelters, and one has finished when a search there finds the sighting.
+Each cell is the measured hours from the write, and then the limit's. `floodline-lab late` charges each lost hour to a contact.
+
+## Before the coder and the passes were changed
+
+These are of cores, addenda and a headquarters as they were first merged.
+
+| run | p95 to find, and its limit | typical sighting: half of the shelters | 90% | the last | slowest 1% of sightings: the last | opening it: typical, and slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| `fork`, in its own district | | 31 / 27 | 53 / 45 | 56 / 48 | 118 / 92 | |
+| `fork`, everywhere | 97 / 83 | 43 / 40 | 75 / 65 | 91 / 79 | 148 / 138 | 102 / 110, 223 / 259 |
+| `fork --untidy`, seed 73 | 102 / 81 | 58 / 45 | 90 / 66 | 100 / 78 | 136 / 118 | 130 / 114, 240 / 242 |
+| `fork --linked 33` | 60 / 47 | 18 / 17 | 47 / 34 | 66 / 44 | 99 / 75 | 41 / 47, 143 / 147 |
+| `basin`, in its own district | | 34 / 30 | 54 / 46 | 63 / 52 | 167 / 102 | |
+| `basin`, everywhere | 136 / 96 | 84 / 59 | 120 / 82 | 167 / 104 | 214 / 137 | 169 / 169, 323 / 294 |
+
+The reference for opening is a round trip to the writer, which a nearer copy can beat.
+
+| until 90% of the finds were made | `fork` | `--untidy` | `--linked 33` | `basin` |
+| --- | --- | --- | --- | --- |
+| A vehicle was in range of a camp | 0.42% of the time | 0.44% | 0.41% | 0.31% |
+| It was sending or receiving | 0.10% | 0.15% | 0.13% | 0.12% |
+| Passes that were 95% full | 29% | 55% | 47% | 33% |
+| Of the wait of the first 90% of finds: for the first vehicles that could have brought it | 90% | 80% | 90% | 75% |
+| The rest, for a later vehicle | 10% | 20% | 10% | 25% |
+| The same for the last 10% of finds | 22% | 32% | 34% | 40% |
+
+The whole simulation of `fork`, the lab included, took 2,350 CPU seconds for 307 devices over 336 hours, so a device computes for under 0.001% of the time.
+
+**Why the last were last.** They had the longest roads, and met full passes on them. No device was slow, and these runs have no faults. Of `fork`'s 5.9 lost hours for each journey, 5.7 were at a full contact.
+In `basin`, three quarters of the lost hours were between a foreign shelter and a foreign vehicle, where cores take about 10 bytes an update.
+
+**What follows.** Devices wait, for roads that we cannot change and for room in a pass. So the work is to make the bytes ahead of a name fewer: the coder, a core's fixed part, and notices. CPU time does not move this figure.
