@@ -1,7 +1,7 @@
 //! Lets replicas in one process do each costly check once between them.
 
 use std::any::Any;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use floodline_fleet::SecretKey;
@@ -15,8 +15,8 @@ type Key = [u8; 32];
 pub struct Checks(Option<Arc<[Mutex<Shard>]>>);
 
 const SHARDS: usize = 64;
-/// A write's signatures are checked by its camp within moments, and never again, so few are worth keeping.
-const RECENT_SIGNATURES: usize = 32;
+/// A write that waits for its past is checked by each new holder, for days. This keeps half a million or more in all.
+const RECENT_SIGNATURES: usize = 7 << 10;
 
 #[derive(Default)]
 struct Shard {
@@ -24,7 +24,8 @@ struct Shard {
     /// The keys of `passed`, oldest first, and how many it may have.
     order: VecDeque<Key>,
     most: usize,
-    signatures: VecDeque<Key>,
+    /// The latest signatures that have passed, and those before them.
+    signatures: [HashSet<Key>; 2],
     in_use: BTreeMap<Key, Weak<dyn Any + Send + Sync>>,
     /// How many of those were left by the last sweep for the ones that are no longer in use.
     swept_to: usize,
@@ -107,14 +108,16 @@ impl Checks {
     pub fn signature(&self, input: &[&[u8]; 4], verify: impl FnOnce() -> bool) -> bool {
         let Some(shards) = &self.0 else { return verify() };
         let (key, shard) = find(shards, input);
-        if shard().signatures.contains(&key) {
+        if shard().signatures.iter().any(|passed| passed.contains(&key)) {
             return true;
         }
         let good = verify();
         if good {
-            let mut shard = shard();
-            shard.signatures.truncate(RECENT_SIGNATURES - 1);
-            shard.signatures.push_front(key);
+            let [latest, earlier] = &mut shard().signatures;
+            if latest.len() == RECENT_SIGNATURES {
+                *earlier = std::mem::take(latest);
+            }
+            latest.insert(key);
         }
         good
     }

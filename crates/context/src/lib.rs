@@ -6,6 +6,7 @@ pub mod budget;
 mod checks;
 mod context;
 pub mod fault;
+pub mod meter;
 pub mod port;
 pub mod release;
 pub mod rows;

@@ -8,6 +8,7 @@ mod catalogue;
 mod headline;
 mod links;
 pub mod notes;
+mod pool;
 mod records;
 mod sorted;
 
@@ -17,8 +18,9 @@ use std::sync::Arc;
 use floodline_api::{ALIAS, EntryId, LEFT_AS, List, MAX_RESULTS, MarkedEntry, Scope, Search};
 use floodline_context::Millis;
 use floodline_context::budget::Budget;
+use floodline_context::meter::Work;
 use floodline_context::rows::encode;
-use floodline_disk::{Disk, Table};
+use floodline_disk::{Disk, MemoryDisk, Table};
 use floodline_fleet::Role;
 use floodline_log::{Log, Segment};
 use floodline_membership::Membership;
@@ -32,6 +34,8 @@ use self::headline::Headlines;
 pub use self::headline::headline;
 use self::links::LinkIndex;
 pub use self::links::Mentions;
+pub use self::pool::Pool;
+use self::pool::Pooled;
 use self::records::Records;
 use self::sorted::{First, MAX_SORTED};
 
@@ -72,7 +76,12 @@ pub struct Index {
     catalogue: Catalogue,
     /// About the room that the batch which is being folded will take, and that the updates since will.
     owed: (u64, u64),
+    /// Only in a simulation. It then takes the place of the records and the names.
+    pooled: Option<Pooled>,
 }
+
+/// In `Table::State`, once the device's log may have updates that its pool lacks.
+const HAS_LEFT_POOL: &[u8] = b"has left its pool";
 
 /// Even an update that adds nothing to the index adds about this much to the shelf.
 const LEAST_BYTES: u64 = 48;
@@ -109,10 +118,39 @@ impl Index {
             links.add(disk, Mentions::in_update(update), &|id| records.get(disk, id));
         }
         let catalogue = Catalogue::open(disk, &records);
-        let mut index = Self { role, records, names: NameIndex::open(disk), links, catalogue, owed: (folding, 0) };
+        let names = NameIndex::open(disk);
+        let mut index = Self { role, records, names, links, catalogue, owed: (folding, 0), pooled: None };
         let recent: Vec<_> = recent.into_iter().map(Arc::new).collect();
         index.gather(disk, log, &Vec::from_iter(&recent));
         index
+    }
+
+    /// As `open`, but it reads its records from a simulation's [`Pool`], unless the log cannot say which updates it has had.
+    pub fn open_pooled(disk: &dyn Disk, log: &Log, role: Role, device: DeviceId, pool: Arc<Pool>) -> Self {
+        if log.writers().has_forgotten_any() || disk.get(Table::State, HAS_LEFT_POOL).is_some() {
+            return Self::open(disk, log, role, device);
+        }
+        let pooled = Some(Pooled::new(pool, log.heads().clone()));
+        Self { pooled, ..Self::open(&MemoryDisk::new(0), &Log::default(), role, device) }
+    }
+
+    pub fn pool(&self) -> Option<&Pool> {
+        self.pooled.as_ref().map(|pooled| &*pooled.pool)
+    }
+
+    /// Leaves on the disk a real index that has no records, as of the log's vector.
+    fn store_nothing(&mut self, disk: &mut dyn Disk, log: &Log) {
+        self.records.clear(disk, log);
+        NameIndex::open(disk).trim(disk, 0);
+    }
+
+    /// A pooled index becomes a real one that has no records yet.
+    fn leave_pool(&mut self, disk: &mut dyn Disk, log: &Log) {
+        if self.pooled.is_some() {
+            self.store_nothing(disk, log);
+            disk.put(Table::State, HAS_LEFT_POOL, &[0]);
+            *self = Self::open(disk, log, self.role, self.records.device());
+        }
     }
 
     /// Has the next `open` take in the whole log. The caller must empty the index's tables before then.
@@ -127,8 +165,8 @@ impl Index {
     /// What its searches and lists cover.
     pub fn scope(&self) -> Scope {
         match self.role {
-            Role::Shelter => Scope::AllArrived,
-            Role::Handheld => Scope::Recent,
+            Role::Shelter if self.pooled.is_none() => Scope::AllArrived,
+            Role::Shelter | Role::Handheld => Scope::Recent,
             _ => Scope::OwnRecords,
         }
     }
@@ -191,6 +229,9 @@ impl Index {
 
     /// `updates` are all that the log has gained since the last call.
     pub fn merge(&mut self, disk: &mut dyn Disk, log: &Log, updates: &[&Arc<Update>], now: Millis) {
+        if let Some(pooled) = &mut self.pooled {
+            return pooled.merge(updates);
+        }
         self.gather(disk, log, updates);
         while self.records.backlog() > if self.is_complete() { MAX_BACKLOG.0 } else { MAX_BACKLOG.1 } {
             self.fold_some(disk, log, now);
@@ -238,13 +279,16 @@ impl Index {
 
     /// Afterwards the index needs nothing of what the log now has.
     pub fn fold_all(&mut self, disk: &mut dyn Disk, log: &Log, now: Millis) {
-        while !self.records.is_as_of(log.vector()) {
+        if self.pooled.is_some() && !self.is_complete() && !self.records.is_as_of(log.vector()) {
+            self.store_nothing(disk, log);
+        }
+        while self.pooled.is_none() && !self.records.is_as_of(log.vector()) {
             self.fold_some(disk, log, now);
         }
     }
 
     pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
-        self.records.get(disk, id)
+        self.pooled.as_ref().map_or_else(|| self.records.get(disk, id), |pooled| pooled.get(id))
     }
 
     /// The records whose rows are wanted. It reads every row, so it is only for a small device's index.
@@ -260,11 +304,12 @@ impl Index {
         bytes: usize,
         visit: impl FnMut(RecordId, Record),
     ) -> Option<RecordId> {
-        self.records.each_after(disk, after, bytes, visit)
+        self.pooled.is_none().then(|| self.records.each_after(disk, after, bytes, visit))?
     }
 
     /// The record, if it may be shown: that takes the record that it is about as well.
     pub fn showable(&self, disk: &dyn Disk, log: &Log, id: RecordId) -> Option<Record> {
+        log.meter.add(Work::Read, 1);
         let record = self.get(disk, id)?;
         (self.is_complete() || self.subjects(disk, log, &record).is_some()).then_some(record)
     }
@@ -290,6 +335,9 @@ impl Index {
 
     /// Takes in records that are exact as of the log's vector, after `fold_all`. They are trimmed as if they had changed at `rank`.
     pub fn adopt(&mut self, disk: &mut dyn Disk, records: Vec<(RecordId, Record)>, rank: Millis) {
+        if self.pooled.is_some() {
+            return;
+        }
         self.catalogue.discard(disk, &self.records);
         for (id, record) in records {
             for (field, name) in record.names() {
@@ -312,6 +360,7 @@ impl Index {
 
     /// These records have had an update that may have been a repeat, so their rows can no longer be kept exact.
     pub fn forget(&mut self, disk: &mut dyn Disk, log: &Log, records: &BTreeSet<RecordId>, now: Millis) {
+        self.leave_pool(disk, log);
         self.fold_all(disk, log, now);
         for &id in records {
             self.records.forget(disk, id, log.is_early(id));
@@ -323,6 +372,7 @@ impl Index {
     /// The log has skipped ahead, so no record is exact any more, and any name may have been corrected.
     /// A mark may have been missed too, which the caller must record.
     pub fn start_over(&mut self, disk: &mut dyn Disk, log: &Log) {
+        self.leave_pool(disk, log);
         self.records.clear(disk, log);
         self.catalogue.discard(disk, &self.records);
         self.owed = (0, 0);
@@ -344,6 +394,9 @@ impl Index {
     }
 
     pub fn trim_names(&mut self, disk: &mut dyn Disk, bytes: u64, local: impl Fn(RecordId) -> bool) {
+        if self.pooled.is_some() {
+            return;
+        }
         self.links.trim(disk, bytes / 4, &|disk, id| self.records.may_have(disk, id));
         // A camp's own records are kept longest, and must still be found. A roster's names mostly come together.
         let mut last: Option<(RecordId, Option<Record>)> = None;
@@ -379,7 +432,7 @@ impl Index {
 
     /// Whether an update may change whom a mark of "do not disclose" covers.
     pub fn bears_on_marks(&self, update: &Update) -> bool {
-        self.links.bears_on_marks(&Mentions::in_update(update))
+        self.pooled.is_none() && self.links.bears_on_marks(&Mentions::in_update(update))
     }
 
     /// The entries that this one has ever been linked to, by either of the two.
@@ -427,6 +480,7 @@ impl Index {
 
     /// The best matches, and whether the search stopped short of others.
     pub fn search(&self, disk: &dyn Disk, log: &Log, search: &Search) -> (Vec<Match>, bool) {
+        log.meter.add(Work::Search, 1);
         // The rounds below depend on the limit alone, so every page of one search meets the names in the same order.
         let (query, limit) = (&search.name, search.limit.clamp(1, MAX_RESULTS) as usize);
         let (mut matches, mut bytes) = (Vec::new(), 0);
@@ -502,6 +556,9 @@ impl Index {
 
     /// A page of records, and where the next one starts.
     pub fn list(&mut self, disk: &dyn Disk, log: &Log, list: &List, membership: &Membership) -> Page {
+        if self.pooled.is_some() {
+            return Page::default();
+        }
         let limit = list.limit.clamp(1, MAX_RESULTS) as usize;
         let from = Sources { disk, records: &self.records, membership };
         if let Some(window) = list.window.as_ref().filter(|_| self.is_complete())

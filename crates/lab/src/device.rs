@@ -24,6 +24,11 @@ pub trait Device: Send {
     /// Gives the device the time and its inputs, and returns once it has done all that it can.
     fn step(&mut self, at: Time, now: Now, inputs: Vec<Input>, calls: Vec<Call>) -> Result<Turn, Trouble>;
 
+    /// How long its last step would have taken. Its outputs are held back until then, and so is its next step.
+    fn computing_time(&mut self) -> Time {
+        Time::ZERO
+    }
+
     /// Kills it, and loses what was not synced.
     fn stop(&mut self);
 

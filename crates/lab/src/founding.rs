@@ -9,6 +9,7 @@ use floodline_record::Timestamp;
 use floodline_replica::staging::{Batch, Numbering, Numbers, Staging};
 
 use crate::observer::Happening;
+use crate::pooling::Pooling;
 use crate::scenario::{DeviceSpec, Event, Op};
 use crate::{LabError, Scenario, Settings, Time};
 
@@ -16,6 +17,7 @@ pub struct Founding {
     pub specs: Vec<DeviceSpec>,
     pub members: Vec<Enrolment>,
     pub staging: Staging,
+    pub(crate) pooling: Pooling,
 }
 
 const BATCH_RECORDS: usize = 8000;
@@ -109,11 +111,12 @@ impl<'a> Founder<'a> {
     }
 
     /// Also returns the id of each label.
-    pub fn finish(mut self) -> Result<(Founding, Vec<(String, RecordId)>), LabError> {
+    pub fn finish(mut self, pooling: Pooling) -> Result<(Founding, Vec<(String, RecordId)>), LabError> {
         self.full.extend(std::mem::take(&mut self.piles).into_values().filter(|pile| !pile.is_empty()));
         self.seal()?;
         let staging = Staging::new(&self.members, self.batches);
-        Ok((Founding { specs: self.scenario.devices.clone(), members: self.members, staging }, self.records))
+        let pooling = pooling.filled(&self.members, &staging);
+        Ok((Founding { specs: self.scenario.devices.clone(), members: self.members, staging, pooling }, self.records))
     }
 
     fn seal(&mut self) -> Result<(), LabError> {

@@ -16,6 +16,7 @@ pub mod intake;
 mod lateness;
 pub mod observer;
 pub mod outcome;
+mod pooling;
 #[cfg(target_os = "linux")]
 pub mod real_time;
 mod recall;

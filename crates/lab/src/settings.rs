@@ -1,6 +1,7 @@
 //! How a scenario is played.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 
@@ -45,6 +46,12 @@ pub struct Settings {
     /// such a pass's bytes go. It is off because it adds requests, at a cost that was not measured. Turn it on to study
     /// short passes (journal/short-contacts.md).
     pub meters_short_passes: bool,
+    /// Only one camp in this many keeps real indexes, and the other simulated devices read their records from one pool. It is
+    /// off because those camps make no searches. Turn it on to play a province. journal/pooled-indexes.md has what it gains.
+    pub index_one_in: Option<NonZeroUsize>,
+    /// Simulated devices take time to compute, which shows a hub that falls behind and a phone that cannot keep up with its
+    /// radio. It is off because its rates are one computer's. Turn it on to study load (journal/charging-for-computing.md).
+    pub charges_for_computing: bool,
     pub observer: Option<Arc<dyn Observer>>,
     pub progress: Arc<Progress>,
     /// Other hosts play the rest of the devices.
@@ -68,6 +75,8 @@ impl Default for Settings {
             deaf: BTreeMap::new(),
             samples: 0,
             meters_short_passes: false,
+            index_one_in: None,
+            charges_for_computing: false,
             observer: None,
             progress: Arc::default(),
             share: None,

@@ -32,6 +32,7 @@ use std::sync::Arc;
 
 use floodline_context::Checks;
 use floodline_context::fault::Fault;
+use floodline_context::meter::{Meter, Work};
 use floodline_context::rows::{Rows, encode, number_in};
 use floodline_context::trailing::Trailing;
 use floodline_context::version::{HighWaterMarks, Position, Span, Stream, VersionVector};
@@ -174,6 +175,7 @@ pub struct Log {
     pub checks: Checks,
     /// The shorter forms in which its segments can cross a link.
     pub deltas: Deltas,
+    pub meter: Meter,
     /// Records that have had an update which may or may not have been a repeat, since `take_doubted`.
     doubted: BTreeSet<RecordId>,
     /// Records to which an edit came before the create.
@@ -515,6 +517,7 @@ impl Log {
         if opened.as_ref().is_none_or(|(opened, _)| *opened != offset) {
             let bytes = disk.get(Table::Segments, &key)?;
             let segment = Segment::recall(&bytes, &self.checks).or_else(|| Segment::reopen(&bytes).map(Arc::new))?;
+            self.meter.add(Work::Decoding, segment.updates.len());
             *opened = Some((offset, segment));
         }
         opened.as_ref().map(|(_, segment)| segment.clone())

@@ -10,6 +10,7 @@ use floodline_fleet::Role;
 use floodline_membership::Membership;
 use floodline_record::{Update, UpdateId, unpack};
 
+use super::cores::without_digest;
 use super::entry::Chain;
 use super::form::Form;
 use super::segment::{Runs, Sealed, Segment, past_of};
@@ -50,7 +51,16 @@ impl Segment {
 
     /// Opens a segment from a peer, all at once.
     pub fn verify(bytes: &[u8], membership: &Membership) -> Result<Arc<Self>, Fault> {
-        let Job::Done(begun) = Verifying::begin(bytes, None, membership, &Workers::default()) else {
+        Self::verify_decoded(bytes, None, membership)
+    }
+
+    /// The same, for the core that this device has just made of this segment, which it need not decode again.
+    pub fn verify_own_core(&self, core: &[u8], membership: &Membership) -> Result<Arc<Self>, Fault> {
+        Self::verify_decoded(core, Some(self.updates.iter().map(|it| without_digest(it)).collect()), membership)
+    }
+
+    fn verify_decoded(bytes: &[u8], updates: Option<Vec<Update>>, membership: &Membership) -> Result<Arc<Self>, Fault> {
+        let Job::Done(begun) = Verifying::begin(bytes, updates, membership, &Workers::default()) else {
             unreachable!("work is done at once by default")
         };
         let mut verification = begun?;

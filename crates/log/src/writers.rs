@@ -26,6 +26,10 @@ impl Writers {
         id.seq <= self.horizons.get(id.writer.device) && !self.heads.has(id)
     }
 
+    pub fn has_forgotten_any(&self) -> bool {
+        !self.horizons.is_empty()
+    }
+
     pub fn may_have(&self, id: UpdateId) -> bool {
         self.heads.has(id) || self.is_unsure_of(id)
     }

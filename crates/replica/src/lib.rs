@@ -36,6 +36,7 @@ mod views;
 use std::collections::BTreeSet;
 
 use floodline_api::{Request, Session};
+pub use floodline_context::meter;
 use floodline_context::time::{CLOCK, Timekeeper};
 use floodline_context::{self as context, port, timers, version, waits, workers};
 use floodline_disk::{Disk, DiskError, Table};
@@ -64,7 +65,7 @@ use crate::districts::{Districts, Scoping, Stays, Surroundings, Unbundled};
 use crate::encounters::Encounters;
 use crate::gossip::state::GossipState;
 use crate::hub::{Entrusted, Hub, LostSpans, StandIns, Waiting, signer};
-pub use crate::index::SearchAhead;
+pub use crate::index::{Pool, SearchAhead};
 use crate::link::fault::Fault;
 use crate::link::{LOCAL, Links, Tunnels};
 use crate::log::forks;
@@ -245,9 +246,9 @@ impl Replica {
         storage::migrations::run_and_commit(&mut *disk, &me)?;
         let (_, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
         let started = running_time(&*disk);
-        let mut membership = Membership::new(&enrolment, options.checks);
+        let mut membership = Membership::new(&enrolment, options.checks.clone());
         let orphans = Orphans::open(&*disk);
-        let log = IndexedLog::open(&*disk, &me, membership.checks.clone(), now.wall, orphans.end());
+        let log = IndexedLog::open(&*disk, &me, &options, now.wall, orphans.end());
         options.search_ahead.attach(&*disk, log.index());
         let cache = Cache::open(&*disk, me.device);
         let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &cache.cut.heads };

@@ -29,6 +29,10 @@ pub struct Options {
     pub push: crate::PushPolicy,
     /// Replicas in one process may share this, to check each signature once between them.
     pub checks: Checks,
+    /// A simulated device that is given this stores no index. It is off because such a device can search and list nothing.
+    /// Turn it on, with the lab's `--index-one-in`, to play a province. See journal/pooled-indexes.md for what it gains.
+    pub pool: Option<std::sync::Arc<crate::Pool>>,
+    pub meter: crate::meter::Meter,
     pub search_ahead: crate::SearchAhead,
     pub workers: crate::Workers,
     /// For a disk whose commits save nothing. The replica shows what the disk has and hands it over to its neighbours,

@@ -252,6 +252,10 @@ impl Staging {
         }
     }
 
+    pub fn fill_pool(&self, pool: &crate::Pool) {
+        self.parts.iter().for_each(|part| pool.add(&Vec::from_iter(&part.segment.updates)));
+    }
+
     /// Writes and commits the rows that devices of that role start with alike, so that they can be copied or shared.
     pub fn fill_common(&self, role: Role, disk: &mut dyn Disk) {
         self.fill_log(disk, role, DeviceId::default());

@@ -97,7 +97,7 @@ impl Site {
     fn enrol(&self, share: usize, out: &Path) -> Result<(), LabError> {
         let devices = Scenario::read(&self.scenario)?.devices;
         let fleet = Scenario { heading: Heading::default(), devices, ..Scenario::default() };
-        let (founding, _) = Founder::new(&fleet, &Settings::default()).finish()?;
+        let (founding, _) = Founder::new(&fleet, &Settings::default()).finish(Default::default())?;
         for (device, member) in founding.members.iter().enumerate().skip(share).step_by(self.hosts.len()) {
             let path = out.join(&fleet.devices[device].device);
             Folder::create(&path, member, 0).map_err(LabError::in_file(&path))?;

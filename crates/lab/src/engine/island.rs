@@ -12,7 +12,7 @@ use super::radio::Medium;
 use super::shared::Shared;
 use super::split::Signal;
 use super::station::{Due, Station};
-use crate::device::{Input, Output, Trouble};
+use crate::device::{Input, Output, Trouble, Turn};
 use crate::observer::{Happening, Occasion};
 use crate::{LabError, Time};
 
@@ -178,6 +178,14 @@ impl<'a> Island<'a> {
             return self.step_away(slot);
         } else if !station.is_up() {
             return Ok(());
+        } else if let Some((_, turn)) = station.computing.take_if(|(until, _)| *until <= at) {
+            self.act_on(slot, turn);
+            if !self.stations[slot].inputs.is_empty() || !self.stations[slot].calls.is_empty() {
+                self.rouse(slot);
+            }
+            return Ok(());
+        } else if station.computing.is_some() {
+            return Ok(());
         }
         station.tally.steps += 1;
         let (inputs, calls) = (std::mem::take(&mut station.inputs), std::mem::take(&mut station.calls));
@@ -185,14 +193,25 @@ impl<'a> Island<'a> {
             Ok(turn) => turn,
             Err(trouble) => return self.fail(slot, trouble),
         };
-        station.wake = turn.wake.map(|wake| Time::millis(wake.0.clamp(now.steady.0 + 1, 1 << 48) as i64));
+        match station.device.computing_time() {
+            Time::ZERO => self.act_on(slot, turn),
+            time => {
+                (station.computing, station.tally.computed) = (Some((at + time, turn)), station.tally.computed + time);
+                self.schedule(at + time, slot, Due::Rouse);
+            }
+        }
+        Ok(())
+    }
+
+    fn act_on(&mut self, slot: Slot, turn: Turn) {
+        let soonest = self.clock(slot).steady.0 + 1;
+        self.stations[slot].wake = turn.wake.map(|wake| Time::millis(wake.0.clamp(soonest, 1 << 48) as i64));
         self.set_alarm(slot);
         // First, since a write may be acknowledged and reach a stage in one turn.
         for (ticket, response) in turn.responses {
             self.answered(slot, ticket, response);
         }
         turn.outputs.into_iter().for_each(|output| self.output(slot, output));
-        Ok(())
     }
 
     pub fn output(&mut self, slot: Slot, output: Output) {

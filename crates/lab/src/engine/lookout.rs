@@ -25,10 +25,16 @@ const FIRST_LIMIT: u32 = 60;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
     Read,
-    Search { limit: u32 },
+    Search {
+        limit: u32,
+    },
     Fetch,
     Open,
-    SearchAtEnd { limit: u32 },
+    SearchAtEnd {
+        limit: u32,
+    },
+    /// Takes its place where the index is pooled.
+    ReadAtEnd,
 }
 
 #[derive(Clone, Copy)]
@@ -74,6 +80,8 @@ pub fn post(scenario: &Scenario, stations: &mut [Station]) {
     for (spec, station) in scenario.devices.iter().zip(stations).rev() {
         if spec.role == Role::Shelter {
             station.lookout = Some(Lookout::new(true));
+        } else if station.tally.is_pooled {
+            // What a camp with no laptop finds depends on what its index has room for.
         } else if spec.role == Role::Handheld && !unsteady.contains(&spec.device) && watched.insert(&spec.camp) {
             station.lookout = Some(Lookout::new(false));
         }
@@ -184,8 +192,10 @@ impl Island<'_> {
     /// At the scenario's end, for each probe that was found here.
     pub fn search_again(&mut self, slot: Slot) {
         let arrivals = self.stations[slot].tally.arrivals.iter().filter(|(_, arrival)| arrival.rank.is_some());
+        let is_pooled = self.stations[slot].tally.is_pooled;
+        let step = if is_pooled { Step::ReadAtEnd } else { Step::SearchAtEnd { limit: FIRST_LIMIT } };
         for watch in arrivals.map(|(&watch, _)| watch).collect::<Vec<_>>() {
-            self.look(slot, Look { watch, step: Step::SearchAtEnd { limit: FIRST_LIMIT } });
+            self.look(slot, Look { watch, step });
         }
     }
 
@@ -200,7 +210,7 @@ impl Island<'_> {
 
     fn look(&mut self, slot: Slot, look: Look) {
         let request = match look.step {
-            Step::Read | Step::Open => Request::Read(self.record_of(look.watch)),
+            Step::Read | Step::Open | Step::ReadAtEnd => Request::Read(self.record_of(look.watch)),
             Step::Fetch => Request::Fetch(self.record_of(look.watch)),
             Step::Search { limit } | Step::SearchAtEnd { limit } => {
                 let probe = self.shared.watches[look.watch].probe.as_ref().expect("only probes are searched for");
@@ -224,36 +234,34 @@ impl Island<'_> {
             awaited.asking = false;
             too_soon = std::mem::take(&mut awaited.too_soon) && now == arrival.possible;
         }
-        let mut then = None;
+        let (mut then, mut found_at_rank) = (None, None);
         match (look.step, reply, &watch.probe) {
             (Step::Read, Some(Reply::Reading(reading)), probe) => {
                 let own = reading.view().filter(|view| view.copy_of.is_none() && view.kind.is_some());
                 if own.is_some_and(|view| view.version.updates >= watch.updates) {
                     arrival.leaked |= too_soon;
-                    if probe.is_some() {
-                        then = Some(Step::Search { limit: FIRST_LIMIT });
-                    } else {
-                        arrival.found = Some(now);
-                        lookout.awaited.remove(&look.watch);
+                    match probe {
+                        Some(probe) if station.tally.is_pooled => {
+                            found_at_rank = own.is_some_and(|view| is_shown(view, probe)).then_some(0);
+                        }
+                        Some(_) => then = Some(Step::Search { limit: FIRST_LIMIT }),
+                        None => {
+                            arrival.found = Some(now);
+                            lookout.awaited.remove(&look.watch);
+                        }
                     }
                 }
             }
             (Step::Search { limit }, Some(Reply::Found(found)), Some(probe)) => {
-                match rank(&found, record, probe, lookout.at_shelter) {
-                    Some(rank) => {
-                        (arrival.found, arrival.rank) = (Some(now), Some(rank));
-                        lookout.awaited.remove(&look.watch);
-                        if probe.open_at == station.index {
-                            lookout.awaited.insert(look.watch, Awaited { next: Step::Fetch, asking: false, too_soon });
-                            then = Some(Step::Fetch);
-                        }
-                    }
-                    None => {
-                        // It has no hub just now, so this says nothing of what its camp has.
-                        lookout.has_news |= found.coverage.scope == Scope::OwnRecords;
-                        then = wider(&found, probe, limit).map(|limit| Step::Search { limit });
-                    }
+                found_at_rank = rank(&found, record, probe, lookout.at_shelter);
+                if found_at_rank.is_none() {
+                    // It has no hub just now, so this says nothing of what its camp has.
+                    lookout.has_news |= found.coverage.scope == Scope::OwnRecords;
+                    then = wider(&found, probe, limit).map(|limit| Step::Search { limit });
                 }
+            }
+            (Step::ReadAtEnd, Some(Reply::Reading(reading)), Some(probe)) => {
+                arrival.at_end = reading.view().is_some_and(|view| is_shown(view, probe));
             }
             (Step::SearchAtEnd { limit }, Some(Reply::Found(found)), Some(probe)) => {
                 arrival.at_end = rank(&found, record, probe, lookout.at_shelter).is_some();
@@ -269,6 +277,14 @@ impl Island<'_> {
             // Refused or unanswered: it says nothing of whether the write is there.
             _ => lookout.has_news = true,
         }
+        if found_at_rank.is_some() {
+            (arrival.found, arrival.rank) = (Some(now), found_at_rank);
+            lookout.awaited.remove(&look.watch);
+            if watch.probe.as_ref().is_some_and(|probe| probe.open_at == station.index) {
+                lookout.awaited.insert(look.watch, Awaited { next: Step::Fetch, asking: false, too_soon });
+                then = Some(Step::Fetch);
+            }
+        }
         if let Some(step) = then {
             self.look(slot, Look { step, ..look });
         }
@@ -281,6 +297,11 @@ fn is_right(view: &RecordView, probe: &ProbeWatch, field: &str) -> bool {
     view.value(field) == probe.fields.get(field) || edited()
 }
 
+/// From the device's own index, with its status and place.
+fn is_shown(view: &RecordView, probe: &ProbeWatch) -> bool {
+    view.copy_of.is_none() && is_right(view, probe, "status") && is_right(view, probe, "place")
+}
+
 fn strangers(hits: &[floodline_api::Hit], probe: &ProbeWatch) -> u32 {
     let name = probe.fields.get("name").and_then(|name| name.as_str());
     hits.iter().filter(|hit| Some(&*hit.name) != name).count() as u32
@@ -289,10 +310,8 @@ fn strangers(hits: &[floodline_api::Hit], probe: &ProbeWatch) -> u32 {
 /// One more than the results ahead of the probe that are not its exact namesakes, if it is on the first page.
 fn rank(found: &Found, record: RecordId, probe: &ProbeWatch, at_shelter: bool) -> Option<u32> {
     let position = found.hits.iter().position(|hit| hit.record == record && hit.field == "name")?;
-    let shown = found.hits[position].summary.as_ref().is_some_and(|view| {
-        let own = view.copy_of.is_none() && found.coverage.copy_of.is_none();
-        own && is_right(view, probe, "status") && is_right(view, probe, "place")
-    });
+    let view = found.hits[position].summary.as_ref().filter(|_| found.coverage.copy_of.is_none());
+    let shown = view.is_some_and(|view| is_shown(view, probe));
     Some(1 + strangers(&found.hits[..position], probe)).filter(|&rank| rank <= FIRST_PAGE && (shown || !at_shelter))
 }
 

@@ -40,6 +40,7 @@ use self::watches::Watch;
 use crate::founding::Founder;
 use crate::observer::Occasion;
 use crate::outcome::Watched;
+use crate::pooling::Pooling;
 use crate::scenario::{CampSpec, Contact, DeviceSpec, Event, Fault, FaultKind, Heading, Op};
 use crate::{Host, LabError, Outcome, Scenario, Settings, Time};
 
@@ -66,9 +67,12 @@ impl Valley {
         let mut labels = Labels::default();
         let mut cues: Vec<VecDeque<Cue>> = scenario.devices.iter().map(|_| VecDeque::new()).collect();
         let mut founder = Founder::new(scenario, &settings);
+        let mut pooling = Pooling::new(scenario, settings.index_one_in);
+        let is_pooled = Vec::from_iter((0..scenario.devices.len()).map(|device| pooling.is_pooled(device)));
         let mut latest = Time::ZERO;
         scenario.events.for_each(|event| {
             let device = admit(&geography, &mut labels, &event)?;
+            pooling.note(&event)?;
             if settings.progress.is_interrupted() {
                 return Err(LabError::Interrupted);
             } else if event.t < Time::ZERO {
@@ -80,7 +84,7 @@ impl Valley {
             Ok(())
         })?;
         let watches = watches::choose(scenario, &geography, &mut cues, settings.samples)?;
-        let (founding, existing) = founder.finish()?;
+        let (founding, existing) = founder.finish(pooling)?;
         existing.into_iter().for_each(|(label, id)| labels.known(&label).decide(Some(id)));
 
         let devices = match &split {
@@ -93,10 +97,17 @@ impl Valley {
             }
             None => host.devices(&founding, &settings)?,
         };
-        settings.progress.events.store(cues.iter().map(|cues| cues.len() as u64).sum(), Relaxed);
+        settings.progress.events.store(0, Relaxed);
         let mut stations = Vec::new();
-        for (index, (device, cues)) in devices.into_iter().zip(cues).enumerate() {
+        for (index, (device, mut cues)) in devices.into_iter().zip(cues).enumerate() {
             let mut station = Station::new(index, device, geography.homes[index], settings.draw("starts", index));
+            if is_pooled[index] {
+                station.tally.is_pooled = true;
+                let all = cues.len();
+                cues.retain(|cue| !matches!(cue.op, Op::Search { .. }));
+                (cues.len()..all).for_each(|_| station.tally.count("lookups skipped: its index is pooled".into()));
+            }
+            settings.progress.events.fetch_add(cues.len() as u64, Relaxed);
             station.agenda.extend(cues.front().map(|first| (first.t, Due::Events)));
             station.people.cues = cues;
             stations.push(station);

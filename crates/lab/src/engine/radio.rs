@@ -398,9 +398,12 @@ impl Island<'_> {
             if end.outgoing.front().is_some_and(|(piece, _)| piece.len() == end.crossed) {
                 let (piece, more) = end.outgoing.pop_front().expect("it was just seen");
                 end.crossed = 0;
+                let peer = end.route.map(|(_, peer_slot)| peer_slot);
                 self.tell_peer(slot, wire, Arrival::Bytes(piece));
                 if more {
-                    self.schedule(self.now, slot, Due::Drained(wire));
+                    // A peer that is computing reads nothing, so its socket fills.
+                    let read_at = peer.and_then(|peer| Some(self.stations[peer].computing.as_ref()?.0));
+                    self.schedule(read_at.unwrap_or(self.now), slot, Due::Drained(wire));
                 }
             }
             self.offer(slot, wire);

@@ -17,7 +17,7 @@ use super::people::People;
 use super::radio::{Arrival, LinkEnd, Wire};
 use super::split::Away;
 use crate::Time;
-use crate::device::{Call, Device, Input};
+use crate::device::{Call, Device, Input, Turn};
 use crate::outcome::Tally;
 use crate::scenario::FaultKind;
 
@@ -82,6 +82,8 @@ pub struct Station {
     pub inputs: Vec<Input>,
     pub calls: Vec<Call>,
     pub awaits_step: bool,
+    /// What its last step gave, and when it will have finished computing that.
+    pub computing: Option<(Time, Turn)>,
     pub beacon: Option<Vec<u8>>,
     pub heard: Vec<Heard>,
     pub hub_tag: Option<HubTag>,
@@ -117,6 +119,7 @@ impl Station {
             inputs: Vec::new(),
             calls: Vec::new(),
             awaits_step: false,
+            computing: None,
             beacon: None,
             heard: Vec::new(),
             hub_tag: None,
@@ -138,6 +141,7 @@ impl Station {
 
     /// It has been killed.
     pub fn silence(&mut self) {
+        self.computing = None;
         self.inputs.clear();
         self.calls.clear();
         self.heard.clear();

@@ -112,7 +112,7 @@ impl Host for Cast<'_> {
         for (host, range, settings) in [(self.measured, 0..2, settings), (&self.others, 2..RUNNING, &idle)] {
             let (specs, members) = (self.province.specs[range.clone()].to_vec(), self.province.members[range].to_vec());
             let staging = Staging::new(&members, Vec::new());
-            devices.extend(host.devices(&Founding { specs, members, staging }, settings)?);
+            devices.extend(host.devices(&Founding { specs, members, staging, pooling: Default::default() }, settings)?);
         }
         Ok(devices)
     }
@@ -122,7 +122,7 @@ impl Intake {
     /// `host` runs the two devices that are measured. `each_day` is told of each day as it ends.
     pub fn play(&self, host: &dyn Host, settings: &Settings, mut each_day: impl FnMut(Day)) -> Result<(), LabError> {
         let whole = self.province();
-        let (province, _) = Founder::new(&whole, settings).finish()?;
+        let (province, _) = Founder::new(&whole, settings).finish(Default::default())?;
         let home = Scenario { devices: whole.devices[..RUNNING].to_vec(), ..Scenario::default() };
         let cast = Cast { province: &province, measured: host, others: SuppliedSimulator::default() };
         let mut valley = Valley::new(&home, &cast, settings.clone())?;

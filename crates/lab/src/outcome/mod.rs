@@ -83,6 +83,10 @@ pub struct Tally {
     pub bookkeeping: u64,
     pub steps: u64,
     pub lost: bool,
+    /// It was given a pool in place of an index, so the lab read the probes there and did not search for them.
+    pub is_pooled: bool,
+    /// The time that it was charged for computing.
+    pub computed: Time,
 }
 
 /// An acknowledged write, and when its device first said that it had reached each stage.
@@ -101,7 +105,7 @@ pub struct Arrival {
     /// The physical limit.
     pub possible: Time,
     pub found: Option<Time>,
-    /// Of a probe.
+    /// Of a probe. It is zero where the probe was only read.
     pub rank: Option<u32>,
     pub at_end: bool,
     pub opened: Option<Time>,

@@ -47,6 +47,12 @@ impl fmt::Display for Summary {
         for (mishap, count) in &self.mishaps {
             writeln!(f, "  {count} {mishap}")?;
         }
+        if self.pooled_shelters > 0 {
+            writeln!(f, "  {} shelters have pooled indexes: their finds are timed by reads", self.pooled_shelters)?;
+        }
+        for (role, seconds) in &self.most_computing_s {
+            writeln!(f, "  the busiest {} was charged {seconds:.1} s for computing", role.name())?;
+        }
         writeln!(f, "  {} refused carries, {} leaks\n", self.refused_carries, self.leaks)?;
 
         let columns = "   count   never       p50       p95       p99       max      over the limit    p95 late";

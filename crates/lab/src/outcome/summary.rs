@@ -44,6 +44,12 @@ pub struct Summary {
     pub short_passes: Option<ShortPasses>,
     pub disk: BTreeMap<Role, DiskByRole>,
     pub steps: u64,
+    /// The shelters at which a find was timed by a read and not by a search, because their indexes were pooled.
+    #[serde(default)]
+    pub pooled_shelters: usize,
+    /// The seconds that the busiest device of each role was charged for computing, if any was.
+    #[serde(default)]
+    pub most_computing_s: BTreeMap<Role, f64>,
 }
 
 /// In hours. What never happened counts as waiting for ever, which is written as null.
@@ -121,7 +127,12 @@ impl Outcome {
         }
         summary.disk.iter_mut().for_each(|(role, disk)| *disk = self.disk(*role));
         let mut news = 0;
-        for tally in &self.tallies {
+        for (spec, tally) in self.devices.iter().zip(&self.tallies) {
+            summary.pooled_shelters += usize::from(is_shelter(spec) && tally.is_pooled);
+            if tally.computed > Time::ZERO {
+                let most = summary.most_computing_s.entry(spec.role).or_default();
+                *most = most.max(tally.computed.as_seconds());
+            }
             summary.writes += tally.writes.len() as u64;
             summary.lookups += tally.lookups;
             summary.refused_carries += tally.refused_carries;

@@ -96,6 +96,11 @@ impl Fields {
         self.0.as_ref().and_then(|text| serde_json::from_str(text.get()).ok()).unwrap_or_default()
     }
 
+    /// False only if no field's name has this word. It is quicker than decoding them.
+    pub(crate) fn may_name(&self, word: &str) -> bool {
+        self.0.as_ref().is_some_and(|text| text.get().contains(word) || text.get().contains("\\u00"))
+    }
+
     fn checked(text: Option<Box<RawValue>>) -> Result<Self, String> {
         match text {
             Some(text) if !text.get().starts_with('{') => Err("fields must be a JSON object".into()),

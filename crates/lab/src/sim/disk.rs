@@ -8,6 +8,7 @@ use floodline_disk::{Damage, Disk, DiskError, Table};
 use floodline_fleet::Claims;
 use parking_lot::Mutex;
 
+use super::computing::Counts;
 use super::digest::Digest;
 use super::key::Key;
 use super::rows::Rows;
@@ -102,6 +103,9 @@ struct State {
     /// A damaged row has been read.
     found_damaged: bool,
     peak: u64,
+    /// Since they were last counted: commits that had changes, and single writes that they stored.
+    syncs: usize,
+    writes: usize,
     now: Time,
     observer: Option<(Arc<dyn Observer>, DeviceId)>,
     digest: Option<Digest>,
@@ -146,6 +150,13 @@ impl SimDisk {
     pub fn used(&self) -> DiskUse {
         let state = self.state.lock();
         DiskUse { bytes: state.image.used, peak_bytes: state.peak }
+    }
+
+    /// Adds the work that has been committed since the last call.
+    pub fn count_into(&self, counts: &mut Counts) {
+        let mut state = self.state.lock();
+        counts.syncs += std::mem::take(&mut state.syncs);
+        counts.writes += std::mem::take(&mut state.writes);
     }
 
     pub fn cut_power(&self) {
@@ -266,6 +277,9 @@ impl Disk for SimDisk {
         }
         state.peak = state.peak.max(state.image.used);
         let changed = std::mem::take(&mut state.undo);
+        state.syncs += 1;
+        let new_rows = changed.iter().filter(|(.., old)| old.is_none());
+        state.writes += new_rows.filter(|(table, ..)| matches!(table, Table::Loose | Table::Waiting)).count();
         if state.observer.is_some() || state.digest.is_some() {
             let rows = changed.iter().map(|(table, key, _)| {
                 let value = state.image.cell(*table, key).and_then(|cell| match cell {

@@ -1,5 +1,6 @@
 //! Devices in this process: the real replica and its real wire bytes, on a disk in memory.
 
+mod computing;
 mod digest;
 mod disk;
 mod key;
@@ -11,20 +12,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, OnceLock};
 
-use floodline_api::RecordId;
+use floodline_api::{RecordId, Request};
 use floodline_disk::Disk;
 use floodline_fleet::{Enrolment, Role};
 use floodline_node::driven::{SEND_BUFFER_BYTES, Switchboard};
+use floodline_replica::meter::Meter;
 use floodline_replica::{Action, Checks, Consignment, Now, Options, Replica, Ticket};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::computing::Counts;
 use self::digest::Digest;
 pub use self::digest::DigestingSimulator;
 use self::disk::{Image, SimDisk};
 pub(crate) use self::supply::SuppliedSimulator;
 use self::values::Values;
-use crate::device::{Call, Device, DiskUse, Input, Tampering, Trouble, Turn};
+use crate::device::{Call, Device, DiskUse, Input, Output, Tampering, Trouble, Turn};
 use crate::{Founding, Host, LabError, Settings, Time};
 
 pub struct Simulator;
@@ -67,14 +70,17 @@ fn devices(
         founding.staging.fill(enrolment, &mut disk);
         let too_small = |_| LabError::Scenario(format!("the existing records do not fit on {:?}", spec.device));
         disk.commit().map_err(too_small)?;
+        disk.count_into(&mut Counts::default());
         if let Some(observer) = settings.observer.clone().filter(|observer| observer.wants_commits()) {
             disk.report_to(observer, id);
         }
         let mut enrolment = enrolment.clone();
         options.checks.vouch_for(&mut enrolment.secret);
+        let meter = if settings.charges_for_computing { Meter::counting() } else { Meter::default() };
         let mut device = Simulated {
             enrolment,
-            options: options.clone(),
+            options: Options { pool: founding.pooling.pool_of(id), meter, ..options.clone() },
+            work: settings.charges_for_computing.then(Counts::default),
             disk,
             images: BTreeMap::new(),
             ragged: settings.ragged.then(|| ChaCha8Rng::from_seed(settings.draw("pieces", id.0 as usize))),
@@ -91,6 +97,8 @@ fn devices(
 struct Simulated {
     enrolment: Enrolment,
     options: Options,
+    /// Of its last step, if it is charged for computing.
+    work: Option<Counts>,
     disk: SimDisk,
     images: BTreeMap<u32, Image>,
     ragged: Option<ChaCha8Rng>,
@@ -127,15 +135,23 @@ impl Device for Simulated {
         self.disk.set_time(at);
         let Running { replica, switchboard, tickets, in_memory } =
             self.running.as_mut().expect("the engine steps only what it has started");
+        let mut work = Counts::default();
+        for input in &inputs {
+            work.bytes_received += if let Input::Receive(_, bytes) = input { bytes.len() } else { 0 };
+        }
         switchboard.deliver(replica, now, inputs);
         for consignment in self.supply.iter().flat_map(Receiver::try_iter) {
             replica.unload(&consignment);
         }
         for Call { ticket, request, session } in calls {
+            // A shelter places its own writes, and they are counted then.
+            let is_signed_apart = self.enrolment.certificate.claims.role != Role::Shelter;
+            work.writes += usize::from(is_signed_apart && matches!(request, Request::Create(_) | Request::Edit(..)));
             tickets.insert(replica.request(request, session.as_ref()), ticket);
         }
         let mut responses = Vec::new();
         for action in replica.poll()? {
+            work.news += if let Action::News(updates) = &action { updates.len() } else { 0 };
             match action {
                 Action::Respond { ticket, response } => responses.extend(tickets.remove(&ticket).zip(Some(response))),
                 action => switchboard.act(action),
@@ -151,7 +167,19 @@ impl Device for Simulated {
         if let Some(digest) = &self.digest {
             digest.add_turn(at, &turn);
         }
+        if self.work.is_some() {
+            for output in &turn.outputs {
+                work.bytes_sent += if let Output::Send { bytes, .. } = output { bytes.len() } else { 0 };
+            }
+            self.disk.count_into(&mut work);
+            self.work = Some(work);
+        }
         Ok(turn)
+    }
+
+    fn computing_time(&mut self) -> Time {
+        let role = self.enrolment.certificate.claims.role;
+        self.work.as_ref().map_or(Time::ZERO, |work| computing::time_for(role, work, &self.options.meter))
     }
 
     fn stop(&mut self) {

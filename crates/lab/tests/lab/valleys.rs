@@ -1,5 +1,6 @@
 //! Whole valleys, through the program, as a person would run them.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -176,4 +177,38 @@ fn a_camp_with_no_laptop_lists_new_names_at_once_and_sends_out_for_old_ones() {
     let today = &recall.by_age[&0];
     assert!(0 < today.possible && today.possible < today.made && today.listed == today.possible, "{recall}");
     assert!(recall.sent_out.count > 0 && recall.sent_out.never == 0, "{recall}");
+}
+
+/// The probes that were found, each with a shelter, and when.
+fn finds(result: &Path) -> BTreeMap<(String, String), f64> {
+    let rows = csv::Reader::from_path(result.join("finds.csv")).unwrap().into_deserialize();
+    let find = |(record, shelter, t, _, at_end): (_, _, _, u32, u8)| (at_end == 1).then_some(((record, shelter), t));
+    rows.filter_map(|row| find(row.unwrap())).collect()
+}
+
+#[test]
+fn pooled_indexes_give_the_finds_of_real_ones_on_any_number_of_threads() {
+    let scenario = Recipe { writes: 1000, ..brook() }.scenario("brook");
+    let (_, full) = play("sim", &scenario, &["--threads", "2"]);
+    let [(summary, pooled), (again, _)] =
+        ["1", "3"].map(|threads| play("sim", &scenario, &["--index-one-in", "20", "--threads", threads]));
+    assert_eq!((summary.pooled_shelters, summary.open.never, summary.lasting.never), (3, 0, 0), "{summary}");
+    assert_eq!(summary, again);
+    succeed(crate::lab_command().arg("check").arg(pooled.path()));
+    let [full, pooled] = [full, pooled].map(|result| finds(result.path()));
+    assert!(full.len() > 100 && full.keys().eq(pooled.keys()));
+    for ((find, full), pooled) in full.iter().zip(pooled.values()) {
+        assert!((full - pooled).abs() < 60.0, "{find:?} took until {pooled} s, and not {full} s");
+    }
+}
+
+#[test]
+fn devices_that_are_charged_for_computing_keep_the_promises_and_a_seed_replays_them() {
+    let scenario = Recipe { writes: 1000, ..brook() }.scenario("brook");
+    let [(summary, result), (again, _)] =
+        ["1", "3"].map(|threads| play("sim", &scenario, &["--charge-cpu", "--threads", threads]));
+    assert_everything_arrived(&summary, result.path());
+    assert_eq!(summary, again);
+    let seconds = &summary.most_computing_s;
+    assert!(seconds[&Role::Handheld] > seconds[&Role::Shelter] && seconds[&Role::Shelter] > 0.1, "{summary}");
 }

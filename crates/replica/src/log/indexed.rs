@@ -12,7 +12,7 @@ use floodline_disk::Disk;
 use floodline_fleet::{Claims, DistrictId, Role};
 use floodline_record::{DeviceId, Kind, Record, RecordId, Target, Timestamp, Update};
 
-use crate::Checks;
+use crate::Options;
 use crate::context::Context;
 use crate::custody::release::Release;
 use crate::doubts::{self, Ledger};
@@ -70,14 +70,17 @@ impl Deref for IndexedLog {
 
 impl IndexedLog {
     /// New items get offsets from `first_free` on, or later ones.
-    pub fn open(disk: &dyn Disk, me: &Claims, checks: Checks, wall: Timestamp, first_free: Offset) -> Self {
+    pub fn open(disk: &dyn Disk, me: &Claims, options: &Options, wall: Timestamp, first_free: Offset) -> Self {
         let mut log = Log::open(disk);
         log.wall = Some(wall);
         log.handheld = (me.role == Role::Handheld).then_some(me.device);
-        log.checks = checks;
+        (log.checks, log.meter) = (options.checks.clone(), options.meter.clone());
         log.deltas = Deltas::new(me.role, disk.capacity(), !log.vector().is_empty());
         log.keep_clear_of(first_free);
-        let index = Index::open(disk, &log, me.role, me.device);
+        let index = match options.pool.clone() {
+            Some(pool) => Index::open_pooled(disk, &log, me.role, me.device, pool),
+            None => Index::open(disk, &log, me.role, me.device),
+        };
         Self { index, log, keeps_ledger: !me.role.is_vehicle(), has_started_ledger: false }
     }
 
@@ -222,7 +225,9 @@ impl IndexedLog {
 
     /// Starts again with an empty log. The segments keep their rows.
     pub fn clear(&mut self, disk: &mut dyn Disk) {
+        let meter = self.log.meter.clone();
         self.log = Log::cleared(disk, &self.log);
+        self.log.meter = meter;
         self.index.start_over(disk, &self.log);
         doubts::note_skip(disk);
     }

@@ -38,6 +38,6 @@ impl Voucher<'_> {
     pub fn take(self, segment: Arc<Segment>, bytes: &mut Vec<u8>) -> Result<Arc<Segment>, Fault> {
         let Some(core) = segment.countersign(bytes, self.enrolment) else { return Ok(segment) };
         *bytes = core;
-        Segment::verify(bytes, self.membership)
+        segment.verify_own_core(bytes, self.membership)
     }
 }

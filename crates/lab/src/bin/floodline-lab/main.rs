@@ -64,7 +64,12 @@ enum Command {
         site: Site,
     },
     /// Play a scenario in this process: the same protocol and wire bytes, and the same result from the same seed.
-    Sim(Play),
+    Sim {
+        #[command(flatten)]
+        play: Play,
+        #[command(flatten)]
+        simulation: playing::Simulation,
+    },
     /// Make one result of the parts that several hosts wrote.
     Merge {
         /// The `--out` folder of each share.
@@ -230,8 +235,8 @@ fn run(command: Command) -> Result<ExitCode, LabError> {
         Command::Demo { port, speed, districts, no_open, site } => {
             demonstrate(site, demo::Options { port, speed, districts, ..demo::Options::default() }, !no_open)?
         }
-        Command::Run { play: arguments, site } => play(arguments, &site.processes()?)?,
-        Command::Sim(arguments) => play(arguments, &Simulator)?,
+        Command::Run { play: arguments, site } => play(arguments, Default::default(), &site.processes()?)?,
+        Command::Sim { play: arguments, simulation } => play(arguments, simulation, &Simulator)?,
         Command::Merge { parts, out } => {
             let (outcome, history) = Part::merge(&parts)?;
             write(&outcome, &history, &out)?

@@ -1,5 +1,6 @@
 //! The commands that play a scenario and measure it: `sim`, `run` and `recall`.
 
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -12,6 +13,17 @@ use floodline_replica::{Policy, PushPolicy};
 
 use crate::progress::{showing_progress, stop_on_ctrl_c};
 use crate::{Threads, parse_word};
+
+/// What only the simulator can do.
+#[derive(Args, Default)]
+pub struct Simulation {
+    /// Keep real indexes in only one camp of N. The other devices read their records from one pool, and make no searches.
+    #[arg(long, value_name = "N")]
+    index_one_in: Option<NonZeroUsize>,
+    /// Charge each device time for computing, with a phone or a drone five times slower than a laptop.
+    #[arg(long, conflicts_with = "hosts")]
+    charge_cpu: bool,
+}
 
 #[derive(Args)]
 pub struct Play {
@@ -48,7 +60,7 @@ pub struct Play {
     share: Option<usize>,
 }
 
-pub fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
+pub fn play(arguments: Play, simulation: Simulation, host: &dyn Host) -> Result<(), LabError> {
     let scenario = Scenario::read(&arguments.scenario)?;
     std::fs::create_dir_all(&arguments.out).map_err(LabError::in_file(&arguments.out))?;
     let witness = Witness::new(&scenario, host);
@@ -67,6 +79,8 @@ pub fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
         latency: Time(i64::from(arguments.round_trip_ms) * 500),
         samples: arguments.samples,
         meters_short_passes: true,
+        index_one_in: simulation.index_one_in,
+        charges_for_computing: simulation.charge_cpu,
         share: share.clone(),
         ..arguments.threads.settings()
     };

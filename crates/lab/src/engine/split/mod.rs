@@ -97,8 +97,9 @@ impl Split {
     /// Waits until every other host has been started.
     pub fn join(share: &Share, scenario: &Scenario, settings: &Settings) -> Result<Self, LabError> {
         let Scenario { heading, devices, moves, contacts, faults, probes, .. } = scenario;
-        let Settings { seed, policy, push, latency, samples, .. } = settings;
-        let alike = (heading, devices, moves, contacts, faults, probes, (seed, policy, push, latency, samples));
+        let Settings { seed, policy, push, latency, samples, index_one_in, .. } = settings;
+        let alike =
+            (heading, devices, moves, contacts, faults, probes, (seed, policy, push, latency, samples, index_one_in));
         let fingerprint = *blake3::hash(format!("{alike:?} {}", share.hosts.len()).as_bytes()).as_bytes();
         let mesh = Mesh::join(share, fingerprint, settings.progress.clone())?;
         Ok(Self { number: share.number, owners: share.owners(scenario), mesh })

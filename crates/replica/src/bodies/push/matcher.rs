@@ -3,6 +3,8 @@
 //! A report and its sighting may arrive in either order, so the latest of both are kept in memory, and each new one is
 //! looked for among the others. A restart forgets them, which costs only some pushes: a family can always ask.
 
+mod pooled;
+
 use std::collections::VecDeque;
 
 use floodline_disk::Disk;
@@ -95,6 +97,7 @@ pub(super) struct Matcher {
     reports: Recent,
     sightings: Recent,
     arrivals: VecDeque<Arrival>,
+    pooled: pooled::Pooled,
 }
 
 /// Only names are compared. A family opens a namesake's sighting even if a stranger guessed another age for them, and a
@@ -148,6 +151,9 @@ impl Matcher {
 
     /// Matches as many arrivals as one step has time for.
     pub fn match_some(&mut self, disk: &dyn Disk, index: &Index, body_store: &BodyStore) -> Vec<Match> {
+        if let Some(pool) = index.pool() {
+            return self.pooled.match_all(disk, (index, pool), body_store, self.arrivals.drain(..));
+        }
         let (mut matches, mut work) = (Vec::new(), 0);
         while let Some(next) = self.arrivals.front().filter(|_| work < WORK_PER_STEP) {
             work += match next {
