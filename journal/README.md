@@ -95,6 +95,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Writing from a stranger's phone](visitors.md)
 - [What a device waits for after a repair or a wipe](waiting-after-a-repair.md)
 - [What a start rebuilds](what-a-start-rebuilds.md)
+- [Where a find waits](where-a-find-waits.md)
 - [Where the processor's time goes](where-the-time-goes.md)
 - [Each writer answers for its own copies](writers-own-their-copies.md)
 - [Writes first under overload](writes-before-pages.md)

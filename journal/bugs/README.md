@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-935 are fixed and 48 are open. A fix has been tried for 29 of the open ones, which are marked "tried" or "partly fixed".
+936 are fixed and 48 are open. A fix has been tried for 29 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -857,6 +857,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [`drive take` never ends on a phone that has no room for the whole drive](take-never-ends-on-a-full-phone.md)
 - [`take` exited 0 and left texts on the drive](take-skips-texts-behind-an-edition.md)
 - [A desk test's laptop could lose its port while it was stopped](test-laptop-loses-its-port.md)
+- [A test read a card before its alert was raised](test-read-a-card-before-its-alert.md)
 - [A text that came by drive was not sent to the waiting family](text-by-drive-is-not-pushed.md)
 - [A count that was text left the totals](text-count-leaves-the-totals.md)
 - [A report's text stays on three phones after its shelter and its truck are lost](text-stays-on-former-keepers.md)
