@@ -35,6 +35,7 @@ use floodline_record::UpdateId;
 
 use self::blocked::Unblocking;
 use self::bodies::Loading;
+pub(crate) use self::deltas::PastLinks;
 pub(crate) use self::memory_relay::{MemoryRelay, memory_allowance, segment_allowance};
 pub(crate) use self::pieces::Partials;
 use self::pieces::{Incoming, Outgoing};
@@ -54,7 +55,7 @@ use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, SyncMessage, Urgency};
 use crate::link::{Links, Shared};
 use crate::log::write_proofs::{Need, Pasts};
-use crate::log::{Base, DeltaReceiver, DeltaSender, Handed, Log, Opening};
+use crate::log::{Base, Deltas, Handed, Log, Opening};
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::sync::transit::{Elsewhere, Relaying, Transit};
 use crate::thin::neighbours;
@@ -140,8 +141,7 @@ pub(crate) struct Exchange {
     awaits_vector: bool,
     /// While this device follows the peer's log.
     following: Option<Following>,
-    delta_sender: DeltaSender,
-    delta_receiver: DeltaReceiver,
+    deltas: Deltas,
     /// This device stopped following, for lack of this much room.
     paused: Option<u64>,
     /// The peer's versions of notices, once it has joined.
@@ -419,8 +419,7 @@ impl Replica {
             feeding: None,
             awaits_vector: false,
             following: None,
-            delta_sender: DeltaSender::default(),
-            delta_receiver: DeltaReceiver::new(model_bytes),
+            deltas: self.past_links.open(self.links.peer(id), model_bytes),
             paused: None,
             their_notices: None,
             notices_due: BTreeSet::new(),
@@ -564,7 +563,9 @@ impl Replica {
             self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(1));
         }
         self.exchanges.invalidate_offers();
-        exchange.is_drained() && exchange.loading.backlog_bytes() == 0
+        let is_done = exchange.is_drained() && exchange.loading.backlog_bytes() == 0;
+        self.past_links.close(self.me.role, peer.map(|(device, _)| device), exchange);
+        is_done
     }
 
     pub(crate) fn trade(&mut self, id: LinkId, message: SyncMessage) -> Result<(), Fault> {

@@ -127,7 +127,7 @@ impl Exchanges {
             return self.start_load(id, Load::Segment(span), stored, offset);
         }
         let (exchange, length) = (self.get_mut(&id)?, stored.len());
-        let job = exchange.delta_sender.code(helpers, span, stored, resume_at.is_some());
+        let job = exchange.deltas.send(helpers, span, stored, resume_at.is_some());
         exchange.outgoing = Some(Outgoing::Coding(span, length, job));
         // With no message, the caller would go on to start some other load.
         self.next_piece(id).or(Some(SyncMessage::Piece(Piece { start: None, bytes: Vec::new() }).into()))
@@ -182,13 +182,13 @@ impl Replica {
             return Ok(());
         }
         if matches!(incoming.load, Load::Segment(_)) && !incoming.may_differ {
-            exchange.delta_receiver.note_stored(&incoming.bytes);
+            exchange.deltas.receive_stored(&incoming.bytes);
         }
         let useful = match incoming.load {
             Load::Segment(span) if self.has_no_use_for(span) => false,
             Load::Delta(span) => {
-                let (delta, link) = (std::mem::take(&mut incoming.bytes), &self.exchanges[&id].delta_receiver);
-                let opening = Opening::of_delta(span, delta, link, &self.membership, &self.cx.workers);
+                let link = &self.exchanges[&id].deltas;
+                let opening = Opening::of_delta(span, &incoming.bytes, link, &self.membership, &self.cx.workers);
                 return self.take_if_verified(id, incoming, Ok(Opened::NotYet(opening)));
             }
             Load::Segment(_) => {
@@ -301,7 +301,7 @@ impl Replica {
     pub(super) fn keep_partial(&mut self, id: LinkId) {
         let Some(incoming) = self.exchanges.get_mut(&id).and_then(|exchange| exchange.incoming.take()) else { return };
         let incoming = match incoming.load {
-            // No other link can finish a delta. The next carrier is asked for the segment in a form that others can.
+            // No other carrier can finish a delta. The next one is asked for the segment in a form that others can.
             Load::Delta(span) => {
                 self.traffic(id).cut += incoming.cost;
                 Incoming { load: Load::Segment(span), bytes: Vec::new(), cost: 0, ..incoming }

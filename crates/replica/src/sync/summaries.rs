@@ -276,7 +276,7 @@ impl Replica {
             lean: full,
             again,
             log_holes: self.log_holes.has_any(),
-            model_kb: (exchange.delta_receiver.model_bytes() >> 10) as u16,
+            deltas: exchange.deltas.terms(),
         }
     }
 
@@ -330,8 +330,7 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let mut sent = follow.vector.or_else(|| exchange.shared.vector.clone()).ok_or(Fault::OutOfTurn)?;
         exchange.has_holes = follow.log_holes;
-        exchange.delta_sender.model_bytes =
-            exchange.delta_receiver.model_bytes().min(usize::from(follow.model_kb) << 10);
+        exchange.deltas.take_terms(&follow.deltas);
         if exchange.bond == Bond::Camp && exchange.feeding.is_none() {
             // While it was not following, it declined bodies for want of their summaries.
             exchange.loading.start_afresh();
