@@ -37,7 +37,7 @@ fn segments() -> Vec<(Span, Vec<u8>)> {
     vec![seal(), seal(), seal()]
 }
 
-const ROOMY: usize = 1 << 20;
+const ROOMY: usize = 8 << 20;
 
 /// One direction of a link.
 struct Link {
