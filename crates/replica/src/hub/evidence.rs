@@ -548,6 +548,12 @@ impl Replica {
             let volumes = by_notice.into_iter().flat_map(|holder| self.gossip.volumes_of(holder));
             let volumes = volumes.filter(|(_, volume)| body_ranges().any(|body_range| volume.covers(body_range)));
             evidence.notices.extend(volumes.filter_map(|(pin, _)| self.gossip.get(pin).cloned()));
+            if writer == LOCAL {
+                // This device's log or a witness has confirmed each position, and the log may since have dropped it.
+                for &(id, position) in &evidence.writes {
+                    self.outbox.confirm_position(&mut *self.cx.disk, id, position);
+                }
+            }
             self.tell(writer, ToMember::Evidence(evidence));
         }
     }

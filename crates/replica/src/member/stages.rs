@@ -11,7 +11,6 @@ use crate::custody::anchor::Anchors;
 use crate::custody::holdings::BodyRange;
 use crate::custody::{COPIES, Holders, Standing, is_bar_lowered};
 use crate::gossip::state::Content;
-use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::link::message::{Answer, Evidence, ToMember};
 use crate::log::Write;
@@ -53,8 +52,6 @@ impl Replica {
         attested.extend(evidence.writes.iter().copied().filter(is_seconded));
         let unsure = evidence.writes.iter().filter(|claim| claim.1.stream != self.stream || !attested.contains(claim));
         let in_log = placed::check(&*self.cx.disk, &self.log, unsure.copied());
-        // A hub names only positions that its log or a second device has confirmed. The log may since have dropped them.
-        let is_own_hub = self.links.upstream == Some(LOCAL);
         let keeps_own_copies = self.has_cache() && self.room == Room::Ample && is_bar_lowered(&self.membership);
         let furthest = if keeps_own_copies { Standing::Lasting } else { Standing::Settled };
         // One write's mark may rest on the one before.
@@ -70,7 +67,7 @@ impl Replica {
                     self.heed(ToMember::Resend(vec![id]))?;
                     continue;
                 }
-                None if !is_own_hub && !attested.contains(&(id, position)) => continue,
+                None if !attested.contains(&(id, position)) => continue,
                 _ => self.outbox.confirm_position(&mut *self.cx.disk, id, position),
             }
             // A pledge of its own may be from before it lost its disk.
