@@ -62,7 +62,8 @@ pub fn may_vouch(membership: &Membership, [first, second]: [DeviceId; 2]) -> boo
     site_of_voucher(membership, first).zip(site_of_voucher(membership, second)).is_some_and(|(one, other)| one != other)
 }
 
-fn without_digest(update: &Update) -> Update {
+/// An update as a core has it.
+pub fn without_digest(update: &Update) -> Update {
     Update { body: update.body.and(Some(Digest::OMITTED)), ..update.clone() }
 }
 

@@ -43,7 +43,7 @@ use serde::{Deserialize, Serialize};
 pub use self::abridged::Omitted;
 pub use self::advice::needing_advice;
 pub use self::checkpoints::Checkpoints;
-pub use self::cores::may_vouch;
+pub use self::cores::{may_vouch, without_digest};
 pub use self::cuts::Cuts;
 pub use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
 use self::dates::{Written, date_of, next_date};

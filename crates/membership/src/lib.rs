@@ -18,7 +18,7 @@ use floodline_fleet::{
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-pub use crate::disputes::Disputes;
+pub use crate::disputes::{Disputes, Fingerprint};
 use crate::rulings::{Annulment, Ruled, Ruling, Verdicts};
 
 /// How many devices must hold an update whole.
@@ -51,6 +51,8 @@ pub struct Membership {
     clock_doubts: BTreeMap<DeviceId, ClockDoubts>,
     /// What each shelter has found wrong with its cores.
     pub disputes: BTreeMap<DeviceId, Disputes>,
+    /// This device's findings, if it is a shelter. Its log shows who vouched for each update, so it flags by these alone.
+    pub own_disputes: Option<Disputes>,
     /// The streams that are proved to have two histories.
     pub forked: BTreeSet<Stream>,
     /// The camps of the devices in `fleet`.
@@ -94,6 +96,7 @@ impl Membership {
             camp_names: BTreeMap::new(),
             clock_doubts: BTreeMap::new(),
             disputes: BTreeMap::new(),
+            own_disputes: None,
             forked: BTreeSet::new(),
             announced_camps: BTreeMap::new(),
             camp_aliases: BTreeMap::new(),

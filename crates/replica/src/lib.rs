@@ -246,6 +246,7 @@ impl Replica {
         let (_, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
         let started = running_time(&*disk);
         let mut membership = Membership::new(&enrolment, options.checks);
+        membership.own_disputes = districts::disputes::last_found(&*disk, me.role);
         let orphans = Orphans::open(&*disk);
         let log = IndexedLog::open(&*disk, &me, membership.checks.clone(), now.wall, orphans.end());
         options.search_ahead.attach(&*disk, log.index());
@@ -711,7 +712,7 @@ impl Replica {
                     return;
                 }
                 if let Some(found) =
-                    districts::disputes::review(&mut self.cx, &self.log, &self.membership, self.me.device)
+                    districts::disputes::review(&mut self.cx, &self.log, &mut self.membership, self.me.device)
                 {
                     self.publish(gossip::state::Topic::Disputes, &found);
                 }

@@ -128,7 +128,7 @@ impl IndexedLog {
     ) -> Result<Growth, Fault> {
         assert!(self.log.admits(segment.span, &segment.needs), "a slice came before its dependencies");
         let new = self.log.add_segment(&mut *cx.disk, segment, bytes, Some(membership))?;
-        if !segment.cut.is_empty() && membership.verdicts.has_revocations() {
+        if (membership.is_divided() || !segment.cut.is_empty()) && membership.verdicts.has_revocations() {
             super::forks::review_soon(cx);
         }
         let from_abroad = (!segment.cut.is_empty()).then(|| home_of(bytes, membership)).flatten();

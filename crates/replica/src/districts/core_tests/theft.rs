@@ -110,6 +110,14 @@ fn revoking_both_vouchers_flags_what_they_vouched_for_at_shelters_and_on_phones(
 }
 
 #[test]
+fn a_shelter_that_holds_the_genuine_update_neither_flags_it_nor_confirms_its_forgery() {
+    let (mut bed, sighting) = forged_sighting();
+    [TOWN[0], LOCAL_TRUCK].into_iter().for_each(|thief| revoke(&mut bed, thief));
+    tour(&mut bed, TRUNK[0], &[TOWN[1], CAMP, CAMP, TOWN[1], CAMP, TOWN[1]]);
+    assert_eq!([CAMP, TOWN[1]].map(|shelter| bed.read(shelter, sighting).unwrap().revoked), [false, true]);
+}
+
+#[test]
 #[should_panic(expected = "the forgery stands")]
 fn known_bug_a_ruling_undoes_what_two_vouchers_have_forged() {
     let (mut bed, sighting) = forged_sighting();
