@@ -22,6 +22,6 @@ We also took the bug for one of districts, until the first story failed with its
 
 **Cost.** A busy hub passes over segments sooner, and so has holes sooner. Full devices in a fleet of one district now ask to relay, and we have not measured what that adds to a pass.
 
-**What is left.** A hub whose own backlog outlasts every pass relays little until it has caught up. `open/truck-takes-the-same-bundles-again` sends about 6 MB of summaries, and as much again in editions,
-through 22 passes of 750 KB, and is expected to fail. [Asking first](../attempts/relay-before-own-news.md) did not mend it.
-In that story, the hub also hands the same 380 writes to the border truck at every pass, since its log has holes. That wastes about 630 KB a pass, and is not mended.
+**What is left.** A hub whose own backlog outlasts every pass relays little until it has caught up. `truck-takes-the-same-bundles-again` sends about 6 MB of summaries through 22 passes of 750 KB.
+It failed while editions sent as much again, and [asking first](../attempts/relay-before-own-news.md) did not mend it. It has passed since [cores](../cores.md) replaced editions, so no test now shows this remainder.
+With editions, the hub in that story also handed the same 380 writes to the border truck at every pass, since its log had holes. That wasted about 630 KB a pass, and has not been measured since.

@@ -127,7 +127,8 @@ impl Review {
 
     /// Compares disputed cores with the whole segments that the log has. Returns whether there are more to compare.
     fn confirm_cores(&mut self, disk: &dyn Disk, log: &Log, membership: &Membership) -> bool {
-        let mut disputed = BTreeSet::from_iter(membership.disputed_cores().chain(self.suspects.values().map(|it| it.core)));
+        let mut disputed =
+            BTreeSet::from_iter(membership.disputed_cores().chain(self.suspects.values().map(|it| it.core)));
         self.refuted.retain(|core| disputed.remove(core));
         disputed.retain(|(span, core)| {
             span.length().is_some() && !self.is_confirmed(membership, core) && log.retains(*span)

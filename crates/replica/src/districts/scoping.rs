@@ -225,12 +225,20 @@ impl Scoping {
 
     /// This device has stored a bundle of that age in hours. If it has come late or from another district, the other bodies of
     /// its records may never follow unasked.
-    pub fn note_bundle(&mut self, cx: &mut Context, around: Surroundings, body_range: BodyRange, age: u8) {
+    pub fn note_bundle(
+        &mut self,
+        cx: &mut Context,
+        around: Surroundings,
+        body_range: BodyRange,
+        bodies: &[(u32, UpdateId)],
+        age: u8,
+    ) {
         let Surroundings { log, membership, districts } = around;
+        // A review waits for a first body only if its origin is this district, so this test must agree with that one.
         let is_usual = || {
             !districts.is_short
                 && Millis::hours(age.into()) < exports::ADRIFT_AFTER
-                && membership.first_district(body_range.span.stream.0.device) == districts.own()
+                && bodies.iter().all(|&(_, body)| self.origin_of(membership, body) == districts.own())
         };
         if districts.completes_records() && body_range.lane != Lane::Remains && !is_usual() {
             let mut records = Vec::new();

@@ -916,7 +916,7 @@ impl Replica {
         }
         if !bodies.is_empty() {
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
-            self.scoping.note_bundle(&mut self.cx, around, body_range, age);
+            self.scoping.note_bundle(&mut self.cx, around, body_range, bodies, age);
         }
         if body_range.lane == Lane::Edits {
             remains::review_remains_soon(&mut self.cx, self.me.role);
