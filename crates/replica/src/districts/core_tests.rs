@@ -25,11 +25,17 @@ const PHONE: usize = 7;
 const NEIGHBOUR: usize = 9;
 
 fn province() -> Testbed {
+    province_with(&[])
+}
+
+/// It has a further shelter in each of these districts.
+fn province_with(further: &[u16]) -> Testbed {
     let (shelter, truck) = (|district| (Shelter, Some(district)), |district| (Truck, district));
     let phone = (Handheld, Some(0));
     let cast = [shelter(0), shelter(1), shelter(2), shelter(0), truck(Some(0)), truck(None), truck(None), phone];
     // A district with fewer than three shelters would export its segments.
-    Testbed::divided(&[&cast[..], &[0, 1, 1, 2, 2].map(shelter)].concat())
+    let others = [0, 1, 1, 2, 2].iter().chain(further).map(|&district| shelter(district));
+    Testbed::divided(&Vec::from_iter(cast.into_iter().chain(others)))
 }
 
 /// One device meets each of the others in turn.

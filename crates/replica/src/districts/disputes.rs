@@ -130,9 +130,10 @@ impl Review {
         let mut disputed =
             BTreeSet::from_iter(membership.disputed_cores().chain(self.suspects.values().map(|it| it.core)));
         self.refuted.retain(|core| disputed.remove(core));
-        disputed.retain(|(span, core)| {
-            span.length().is_some() && !self.is_confirmed(membership, core) && log.retains(*span)
-        });
+        // An edition has no writers' signatures either, though the log keeps it with the segments.
+        let is_whole =
+            |span: Span| span.length().is_some() && !log.cuts().is_of_editions(span.stream) && log.retains(span);
+        disputed.retain(|(span, core)| !self.is_confirmed(membership, core) && is_whole(*span));
         for &(span, core) in disputed.iter().take(CORES_A_STEP) {
             if self.found.confirmed.len() == MAX_CONFIRMED {
                 return false;

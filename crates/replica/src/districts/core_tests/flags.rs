@@ -6,7 +6,8 @@ use super::*;
 
 /// The second district has a genuine sighting from two vouchers, and has revoked both.
 fn disputed_sighting() -> (Testbed, RecordId) {
-    let mut bed = province();
+    // The first district keeps three shelters, so its segments stay at home.
+    let mut bed = province_with(&[0]);
     let sighting = sighting_in_town(&mut bed);
     tour(&mut bed, TRUNK[0], &[TOWN[0], TOWN[1]]);
     for voucher in [TOWN[0], TRUNK[0]].map(|it| bed.devices[it].me.device) {
@@ -36,6 +37,7 @@ fn a_shelter_that_holds_a_report_whole_lifts_its_flag_everywhere_until_that_shel
     assert_eq!(flags(&mut bed), [true; 2]);
     tour(&mut bed, TRUNK[1], &[TOWN[1], CAMP, CAMP, TOWN[1]]);
     assert_eq!(flags(&mut bed), [false; 2]);
+    assert_eq!(cores(&bed, TOWN[1]), [true]);
 
     let (town, witness) = (&bed.devices[TOWN[1]], bed.devices[CAMP].me.device);
     assert_eq!(town.membership.disputed_cores().count(), 0);
