@@ -21,4 +21,4 @@ The patch's second test plays the cost. A laptop loses an edit that it made with
 Hostile world 895 breaks `Arrives`, `Identical`, `WholeAtThree` and `Running` with the patch, and keeps every promise without it. A shelter there edits a record just before its only phone leaves and its disk is truncated. We take that edit to be what its later writes wait for, but did not trace it.
 The checker leaves a repaired device's own writes out of the past that it remembers (`Repairs`), so it demands that those later writes arrive. Keeping the rule therefore needs a checker that demands their order and allows that wait, and a review of that change.
 
-The next thing to try is narrower: depend on a lost write only if a peer is known to have had it. `receipts` tried that, and why it failed is still not known.
+A narrower rule has since been kept: a write depends on a lost one only if a peer is known to have had it. `receipts` tried that, and failed because a repair drops the receipts first.

@@ -218,13 +218,25 @@ impl Outbox {
 
     /// The writes that have no row, though the write cursor or the next write names them. They have settled, or are lost.
     pub fn named_and_absent(disk: &dyn Disk) -> Vec<UpdateId> {
-        let (mut named, mut present) = (Vec::from_iter(Self::last_written(disk).flatten()), BTreeSet::new());
-        disk.each(Table::Outbox, &[], |_, handed: Handed| {
+        Self::absent_before(disk).into_iter().map(|(id, _)| id).collect()
+    }
+
+    /// Each of those writes, with the number of the row that follows it.
+    fn absent_before(disk: &dyn Disk) -> Vec<(UpdateId, u64)> {
+        let last = disk.load(Table::State, WRITE_CURSOR).and_then(|it: WriteCursor| Some((it.last?, it.count)));
+        let (mut named, mut present) = (Vec::from_iter(last), BTreeSet::new());
+        disk.each(Table::Outbox, &[], |key, handed: Handed| {
             present.insert(handed.write.update.id);
-            named.extend(handed.after);
+            named.extend(handed.after.map(|id| (id, number_in(key))));
         });
-        named.retain(|id| !present.contains(id));
+        named.retain(|(id, _)| !present.contains(id));
         named
+    }
+
+    /// Those of them that were lost after they had been given a position, if the damage has spared the note of that.
+    pub fn absent_and_placed(disk: &dyn Disk) -> Vec<(UpdateId, Position)> {
+        let position = |next: u64| disk.load::<Mark>(Table::State, &mark_key(next.checked_sub(1)?))?.position;
+        Self::absent_before(disk).into_iter().filter_map(|(id, next)| Some((id, position(next)?))).collect()
     }
 
     /// Whether it has a row for each of its latest writes that are not `included`.

@@ -68,12 +68,12 @@ fn known_bug_a_laptop_on_an_older_copy_of_its_disk_doubts_its_marks() {
 }
 
 /// Whether a shelter that lacks the laptop's edit shows the laptop's next write. An absent shelter has the edit.
-fn shows_a_write_before_its_writers_edit(is_edit_lost: bool) -> bool {
+fn shows_a_write_before_its_writers_edit(is_edit_lost: bool, has_receipt: bool) -> bool {
     let mut bed = Testbed::new(&[Shelter, Shelter, Shelter]);
     let ana = bed.create(LAPTOP, json!({ "name": "Ana Ruiz", "status": "missing" }));
     [ABSENT, BEHIND].into_iter().for_each(|device| bed.meet(LAPTOP, device));
-    bed.edit(LAPTOP, ana, json!({ "set": { "status": "alive" } }));
-    bed.meet(LAPTOP, ABSENT);
+    let edit = bed.edit(LAPTOP, ana, json!({ "set": { "status": "alive" } })).update;
+    bed.meet_until(LAPTOP, ABSENT, |devices| !has_receipt && devices[ABSENT].log.heads().has(edit));
     let rows =
         [Table::Outbox, Table::Segments].map(|table| (table, bed.devices[LAPTOP].cx.disk.keys(table, &[]).pop()));
     bed.repair(LAPTOP, |table, key| {
@@ -86,10 +86,37 @@ fn shows_a_write_before_its_writers_edit(is_edit_lost: bool) -> bool {
 }
 
 #[test]
+fn a_repaired_laptops_write_depends_on_its_own_lost_write_that_had_not_settled() {
+    assert!(!shows_a_write_before_its_writers_edit(false, true), "it is shown before an intact edit");
+    assert!(!shows_a_write_before_its_writers_edit(true, true), "it is shown before the lost edit");
+}
+
+#[test]
 #[should_panic(expected = "it is shown before the lost edit")]
-fn known_bug_a_repaired_laptops_write_depends_on_its_own_lost_write_that_had_not_settled() {
-    assert!(!shows_a_write_before_its_writers_edit(false), "it is shown before an intact edit");
-    assert!(!shows_a_write_before_its_writers_edit(true), "it is shown before the lost edit");
+fn known_bug_a_repaired_laptops_write_depends_on_its_own_lost_write_whose_receipt_never_came() {
+    assert!(!shows_a_write_before_its_writers_edit(true, false), "it is shown before the lost edit");
+}
+
+#[test]
+fn a_repaired_phones_write_depends_on_its_own_lost_write_that_its_hub_had_placed() {
+    const PHONE: usize = 3;
+    let mut bed = Testbed::new(&[Shelter, Shelter, Shelter, Handheld]);
+    let ana = bed.create(PHONE, json!({ "name": "Ana Ruiz", "status": "missing" }));
+    [LAPTOP, BEHIND].into_iter().for_each(|device| bed.meet(PHONE, device));
+    let edit = bed.edit(PHONE, ana, json!({ "set": { "status": "alive" } })).update;
+    bed.meet(PHONE, LAPTOP);
+    let row = bed.devices[PHONE].cx.disk.keys(Table::Outbox, &[]).pop().unwrap();
+    bed.repair(PHONE, |table, key| {
+        matches!(table, Table::Parity | Table::Segments | Table::Loose) || (table == Table::Outbox && key == row)
+    });
+    bed.wait(Millis::minutes(1));
+    let sighting = bed.create(PHONE, json!({ "name": "Bo Chen" }));
+    bed.meet(PHONE, BEHIND);
+    assert!(!bed.devices[BEHIND].log.heads().has(edit));
+    assert!(bed.read(BEHIND, sighting).is_none(), "it is shown before the lost edit");
+    bed.meet(LAPTOP, BEHIND);
+    bed.meet(PHONE, BEHIND);
+    assert!(bed.read(BEHIND, sighting).is_some(), "it is still held back");
 }
 
 #[test]

@@ -6,6 +6,7 @@
 
 pub(crate) mod catch_up;
 mod evidence;
+mod held_elsewhere;
 #[cfg(test)]
 mod kept_tests;
 #[cfg(test)]
@@ -129,7 +130,7 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
 
     if !keeps_view {
         let evidence = Evidence::gather(disk, me, damage, &damaged);
-        RepairWait::begin(disk, evidence);
+        RepairWait::begin(disk, me.device, evidence);
     }
     if has_lost_log || !keeps_view {
         if !me.role.is_vehicle() {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::catch_up::CatchUp;
 use super::evidence::Evidence;
+use super::held_elsewhere::HeldElsewhere;
 use super::preview::Preview;
 use super::recent::LastChanges;
 use super::remembered::{Others, Remembered};
@@ -85,6 +86,7 @@ pub(crate) struct RepairWait {
     last_changes: Option<LastChanges>,
     remembered: Remembered,
     gone_edits: GoneEdits,
+    held_elsewhere: HeldElsewhere,
     /// What a write of this run has been made to depend on already. The later ones follow that write.
     depended_on: Seen,
 }
@@ -99,12 +101,13 @@ impl RepairWait {
             last_changes: LastChanges::open(disk),
             remembered: Remembered::open(disk),
             gone_edits: GoneEdits::open(disk),
+            held_elsewhere: HeldElsewhere::open(disk),
             depended_on: Seen::default(),
         }
     }
 
     /// Starts a wait, which includes whatever an earlier repair was still waiting for.
-    pub(super) fn begin(disk: &mut dyn Disk, Evidence { mut past, is_complete, last_changes }: Evidence) {
+    pub(super) fn begin(disk: &mut dyn Disk, me: DeviceId, Evidence { mut past, is_complete, last_changes }: Evidence) {
         // A view that was still behind says nothing of what the device had shown before the earlier repair.
         match last_changes.filter(|_| Self::open(disk).awaited.is_none()) {
             Some(last_changes) => last_changes.save(disk),
@@ -119,6 +122,7 @@ impl RepairWait {
             alone_since.note_gone(disk);
         }
         GoneEdits::note(disk);
+        HeldElsewhere::note(disk, me);
     }
 
     /// Starts or widens a shelter's wait, since peers remember that its log had the `lacked` positions.
@@ -191,6 +195,7 @@ impl RepairWait {
         let mut updates = past.updates.clone();
         updates.retain(|writer, _| writer.device != others.me);
         updates.merge(&Settled::lasts(disk));
+        self.held_elsewhere.writes(others.membership).for_each(|write| updates.add(write));
         let mut owed = Seen { base: self.remembered.on_other_disks(&past.base, others), updates };
         owed.base.merge(&self.remembered.positions);
         if self.depended_on.covers(&owed) { Seen::default() } else { owed }
@@ -283,6 +288,7 @@ impl RepairWait {
         }
         self.remembered.clear(disk);
         self.gone_edits.clear(disk);
+        self.held_elsewhere.clear(disk);
         self.depended_on = Seen::default();
         self.forget_spared_records(disk);
     }
