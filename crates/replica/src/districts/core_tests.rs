@@ -29,7 +29,7 @@ fn province() -> Testbed {
 }
 
 /// It has a further shelter in each of these districts.
-fn province_with(further: &[u16]) -> Testbed {
+fn province_with(further: &[u8]) -> Testbed {
     let (shelter, truck) = (|district| (Shelter, Some(district)), |district| (Truck, district));
     let phone = (Handheld, Some(0));
     let cast = [shelter(0), shelter(1), shelter(2), shelter(0), truck(Some(0)), truck(None), truck(None), phone];
