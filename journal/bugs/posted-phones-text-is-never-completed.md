@@ -4,8 +4,10 @@ Status: fixed
 
 **How it showed.** District world 51 broke `WholeAtThree` once cores and addenda came together. A record was whole at only two shelters after 20 days.
 
-**Cause.** A phone that had been posted abroad placed an edit in its own stream there. A shelter in the phone's old district got the summary in a core, which named the new district, so the shelter did not wait for the text. When the bundle came after all, the shelter judged it by its stream's district on the map. It took the bundle for one that it had been waiting for, and never looked at the record again.
+**Cause.** A posted phone's edit reached a shelter of its old district as a core, so that shelter did not wait for the text. The text came there after all, and the shelter became its third holder. But a shelter looked at such a record again only if the text came in a bundle of a foreign stream. A text can also come in an entry, or from a carried write, or at a second position in a stream of the shelter's own district.
 
-**Fix.** Both decisions now use the district in which the text was placed (`Scoping::origin_of`).
+**Fix.** The store of bodies lists every body that it gains, and a shelter notes the record of each one whose origin is another district (`Scoping::note_gained`). That is the same test by which it had stopped waiting.
+
+**A wrong guess.** We first applied that test only to bundles from peers, which did not mend the world.
 
 **Test.** World 51, in `worlds_that_once_stranded_a_write_at_a_border_heal`.

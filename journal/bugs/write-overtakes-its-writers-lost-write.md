@@ -15,4 +15,4 @@ An earlier attempt to use receipts had failed because the repair drops them befo
 
 **Attempts.** [Depending on those writes too](../attempts/order-after-heavy-damage.md) gives the right order. But a device cannot tell a lost write that its peer received from one that the peer never did, and in the second case one loss then hides all its later writes until a person acts. Hostile world 895 breaks four clauses that way, so the rule was not kept.
 
-**Test.** In `crates/replica/src/repair/limit_tests.rs`, `a_repaired_laptops_write_depends_on_its_own_lost_write_that_had_not_settled` and `a_repaired_phones_write_depends_on_its_own_lost_write_that_its_hub_had_placed` pass. `known_bug_a_repaired_laptops_write_depends_on_its_own_lost_write_whose_receipt_never_came` is expected to fail.
+**Test.** In `crates/replica/src/repair/limit_tests.rs`, `a_repaired_laptops_write_depends_on_its_own_lost_write_that_had_not_settled` and `a_repaired_phones_write_depends_on_its_own_lost_write_that_its_hub_had_placed` pass, as does the story `truncated-phone-writes-without-its-past`. `known_bug_a_repaired_laptops_write_depends_on_its_own_lost_write_whose_receipt_never_came` is expected to fail.

@@ -36,6 +36,7 @@ mod views;
 use std::collections::BTreeSet;
 
 use floodline_api::{Request, Session};
+pub use floodline_context::meter;
 use floodline_context::time::{CLOCK, Timekeeper};
 use floodline_context::{self as context, port, timers, version, waits, workers};
 use floodline_disk::{Disk, DiskError, Table};
@@ -64,7 +65,7 @@ use crate::districts::{Districts, Scoping, Stays, Surroundings, Unbundled};
 use crate::encounters::Encounters;
 use crate::gossip::state::GossipState;
 use crate::hub::{Entrusted, Hub, LostSpans, StandIns, Waiting, signer};
-pub use crate::index::SearchAhead;
+pub use crate::index::{Pool, SearchAhead};
 use crate::link::fault::Fault;
 use crate::link::{LOCAL, Links, Tunnels};
 use crate::log::forks;
@@ -245,10 +246,10 @@ impl Replica {
         storage::migrations::run_and_commit(&mut *disk, &me)?;
         let (_, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
         let started = running_time(&*disk);
-        let mut membership = Membership::new(&enrolment, options.checks);
+        let mut membership = Membership::new(&enrolment, options.checks.clone());
         membership.own_disputes = districts::disputes::last_found(&*disk, me.role);
         let orphans = Orphans::open(&*disk);
-        let log = IndexedLog::open(&*disk, &me, membership.checks.clone(), now.wall, orphans.end());
+        let log = IndexedLog::open(&*disk, &me, &options, now.wall, orphans.end());
         options.search_ahead.attach(&*disk, log.index());
         let cache = Cache::open(&*disk, me.device);
         let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &cache.cut.heads };
@@ -547,6 +548,7 @@ impl Replica {
             self.release_held_back();
             self.log.follow_map(&mut self.cx, &self.membership);
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
+            self.scoping.note_gained(&mut self.cx, around, self.body_store.take_gained());
             if !self.is_read_only {
                 self.stays.advance(&mut self.cx, around, &self.links, &mut self.exchanges);
                 let latest_seq = self.outbox.write_cursor.written.highest(self.me.device);

@@ -3,11 +3,12 @@
 use floodline_api::Request;
 
 use super::*;
+use crate::gossip::state::Topic;
+use crate::link::LOCAL;
 
 /// The second district has a genuine sighting from two vouchers, and has revoked both.
 fn disputed_sighting() -> (Testbed, RecordId) {
-    // The first district keeps three shelters, so its segments stay at home.
-    let mut bed = province_with(&[0]);
+    let mut bed = province();
     let sighting = sighting_in_town(&mut bed);
     tour(&mut bed, TRUNK[0], &[TOWN[0], TOWN[1]]);
     for voucher in [TOWN[0], TRUNK[0]].map(|it| bed.devices[it].me.device) {
@@ -35,7 +36,12 @@ fn a_shelter_that_holds_a_report_whole_lifts_its_flag_everywhere_until_that_shel
         [TOWN[1], PHONE].map(|reader| bed.read(reader, sighting).unwrap().revoked)
     };
     assert_eq!(flags(&mut bed), [true; 2]);
-    tour(&mut bed, TRUNK[1], &[TOWN[1], CAMP, CAMP, TOWN[1]]);
+    // Only the notices travel. A truck would also export the whole segment, which is not yet on three shelters.
+    for (from, to) in [(TOWN[1], CAMP), (CAMP, TOWN[1])] {
+        let notice = bed.devices[from].gossip.get((Topic::Disputes, bed.devices[from].me.device)).unwrap().clone();
+        bed.devices[to].take_notice(LOCAL, notice).unwrap();
+        bed.wait(Millis::minutes(1));
+    }
     assert_eq!(flags(&mut bed), [false; 2]);
     assert_eq!(cores(&bed, TOWN[1]), [true]);
 
