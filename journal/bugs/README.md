@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-936 are fixed and 48 are open. A fix has been tried for 29 of the open ones, which are marked "tried" or "partly fixed".
+939 are fixed and 47 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -50,8 +50,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
 - [A write stays on a truck once damage has taken its signature and the segment before it](whole-write-stays-on-a-damaged-truck.md) (partly fixed)
 - [A search costs more the wider the roster that it hits](wide-roster-slows-its-searches.md)
-- [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md) (tried)
-- [A small phone that is its own hub is never told that its writes are lasting](writer-in-a-short-district-is-never-told-lasting.md) (tried)
+- [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md) (partly fixed)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (partly fixed)
 
 ## Limits of the model
@@ -591,6 +590,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A planned departure with no year checked a guest out](planned-departure-checks-out.md)
 - [A wiped phone in a new district cannot release a lasting record](posted-phone-cannot-release.md)
 - [A posted phone's status did not name the news that it waited for](posted-phone-is-not-told-what-it-awaits.md)
+- [The third holder of a posted phone's text never asked for the rest of its record](posted-phones-text-is-never-completed.md)
 - [A phone in a new district cannot give out its own text](posted-writer-cannot-give-its-text.md)
 - ["Do not disclose" lapsed with no attacker](protection-is-narrower-than-matching.md)
 - [A stolen publisher alone can hide an edition](publisher-alone-hides-an-edition.md)
@@ -708,6 +708,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A revoked phone's sighting had no flag on cards or in exports](revoked-sighting-is-unflagged.md)
 - [Revoking a laptop silenced phones that were never revoked](revoking-a-laptop-silences-other-phones.md)
 - [Revoking a shelter took its camps off the map, and published the people whom it had made expire](revoking-a-shelter-drops-its-positions.md)
+- [Revoking two vouchers flagged genuine reports, even where they were written](revoking-two-vouchers-flags-genuine-reports.md)
 - [A phone that is under half full takes no third copy](room-set-aside-takes-no-third-copy.md)
 - [Another fleet's newest roster export was refused after a restore](roster-export-after-a-restore-is-refused.md)
 - [An earlier roster export can undo a later one after a restore or a fast clock](roster-exports-in-the-wrong-order.md)
@@ -1002,6 +1003,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A phone lost its copy of its own text when the write reached the hub by a vehicle](write-overtakes-its-watch.md)
 - [A phone's earlier write stayed on one disk though it had company](write-stays-on-one-disk-in-company.md)
 - [A write could travel without its writer's certificate](write-travels-without-its-certificate.md)
+- [A small phone that is its own hub was never told that its writes were lasting](writer-in-a-short-district-is-never-told-lasting.md)
 - [Writes that are whole on three disks stay saved](writes-on-three-disks-stay-saved.md)
 - [Writing a stranded write again swallowed hand-outs, and made old news the latest](written-again-changes-its-meaning.md)
 - [An amount that was written again counted twice when the original turned up](written-again-counts-twice.md)
