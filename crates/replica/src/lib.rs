@@ -248,6 +248,7 @@ impl Replica {
         let (_, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
         let started = running_time(&*disk);
         let mut membership = Membership::new(&enrolment, options.checks.clone());
+        membership.own_disputes = districts::disputes::last_found(&*disk, me.role);
         let orphans = Orphans::open(&*disk);
         let log = IndexedLog::open(&*disk, &me, &options, now.wall, orphans.end());
         options.search_ahead.attach(&*disk, log.index());
@@ -547,6 +548,7 @@ impl Replica {
             self.send_evidence();
             self.release_held_back();
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
+            self.scoping.note_gained(&mut self.cx, around, self.body_store.take_gained());
             if !self.is_read_only {
                 self.stays.advance(&mut self.cx, around, &self.links, &mut self.exchanges);
                 let latest_seq = self.outbox.write_cursor.written.highest(self.me.device);
@@ -711,7 +713,7 @@ impl Replica {
                     return;
                 }
                 if let Some(found) =
-                    districts::disputes::review(&mut self.cx, &self.log, &self.membership, self.me.device)
+                    districts::disputes::review(&mut self.cx, &self.log, &mut self.membership, self.me.device)
                 {
                     self.publish(gossip::state::Topic::Disputes, &found);
                 }

@@ -30,6 +30,7 @@ use crate::membership::Membership;
 use crate::storage::rows::Rows;
 use crate::storage::trailing::Trailing;
 use crate::sync::Exchanges;
+use crate::sync::placed::spans_of;
 use crate::timers::Timer;
 use crate::version::Position;
 use crate::{LinkId, Millis};
@@ -223,22 +224,33 @@ impl Scoping {
         }
     }
 
-    /// This device has stored a bundle of that age in hours. If it has come late or from another district, the other bodies of
-    /// its records may never follow unasked.
+    /// This device has stored a bundle of that age in hours. If it has come late, the other bodies of its records
+    /// may never follow unasked.
     pub fn note_bundle(&mut self, cx: &mut Context, around: Surroundings, body_range: BodyRange, age: u8) {
-        let Surroundings { log, membership, districts } = around;
-        let is_usual = || {
-            !districts.is_short
-                && Millis::hours(age.into()) < exports::ADRIFT_AFTER
-                && membership.first_district(body_range.span.stream.0.device) == districts.own()
-        };
-        if districts.completes_records() && body_range.lane != Lane::Remains && !is_usual() {
+        let Surroundings { log, districts, .. } = around;
+        let is_usual = !districts.is_short && Millis::hours(age.into()) < exports::ADRIFT_AFTER;
+        if districts.completes_records() && body_range.lane != Lane::Remains && !is_usual {
             let mut records = Vec::new();
             log.visit(&*cx.disk, body_range.span, |_, update| {
                 records.extend((update.body.is_some() && Lane::of(update) == body_range.lane).then(|| update.record()));
             });
             records.into_iter().for_each(|record| self.completion.note_body(cx, record));
         }
+    }
+
+    /// This device has gained these bodies. A review does not wait for a first body from another district, so the records of
+    /// such bodies are noted again.
+    pub fn note_gained(&mut self, cx: &mut Context, around: Surroundings, mut bodies: Vec<(Position, UpdateId)>) {
+        let Surroundings { log, membership, districts } = around;
+        if !districts.is_divided() || !districts.completes_records() {
+            return;
+        }
+        bodies.retain(|&(_, body)| self.origin_of(membership, body) != districts.own());
+        let mut records = Vec::new();
+        for span in spans_of(bodies.into_iter().map(|(position, _)| position)) {
+            log.visit(&*cx.disk, span, |_, update| records.push(update.record()));
+        }
+        records.into_iter().for_each(|record| self.completion.note_body(cx, record));
     }
 
     /// The records that this device should ask for, so that they are whole at three shelters.
