@@ -49,7 +49,10 @@ fn workers_code_large_deltas_at_both_ends() {
     let ((queue, queued), (counter, counted)) = (mpsc::channel(), mpsc::channel());
     bed.devices[0].cx.workers = Workers::new(move |work| queue.send(work).unwrap());
     // The testbed waits for a receiver's workers, so those have to work at once.
-    bed.devices[1].cx.workers = Workers::new(move |work| counter.send(work()).unwrap());
+    bed.devices[1].cx.workers = Workers::new(move |work| {
+        work();
+        counter.send(()).unwrap();
+    });
     let (contact, mut coded) = (bed.connect(1, 0), 0);
     for _ in 0..40 {
         bed.run(contact, Millis(200), |_| false);
