@@ -20,6 +20,8 @@ use crate::seen::Seen;
 
 /// A hub goes by a frontier of this many streams even if the ids are fewer, since each change to the ids ends a segment.
 const SHORT_FRONTIER: usize = 2;
+/// The same, if going by the ids is sure to end a segment. A frontier of this many streams takes about as much as that costs.
+const SHORTER_THAN_A_SEGMENT: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SignedPast {
@@ -121,10 +123,13 @@ impl SignedPast {
 
     /// Chooses the name by which the hub with this log places the write. A phone's frontier can name every stream, so the
     /// ids may be shorter. Long ids that are not needed would crowd other writes' pasts off each disk.
-    pub fn choose_name(&mut self, log: &Log) {
+    /// `previous` gives the past of the writer's previous write, if that one is still to be sealed.
+    pub fn choose_name(&mut self, log: &Log, previous: impl FnOnce() -> Option<Box<Self>>) {
         let Some((needs, seen, _)) = self.of_one_write() else { return };
         let has_shorter_ids = needs.len() > SHORT_FRONTIER.max(seen.base.len() + seen.updates.len());
-        if !log.meets(&needs) || (has_shorter_ids && !seen.is_long() && seen.is_in(log)) {
+        let ends_a_run =
+            || needs.len() <= SHORTER_THAN_A_SEGMENT && previous().is_some_and(|it| it.goes_by_positions());
+        if !log.meets(&needs) || (has_shorter_ids && !seen.is_long() && seen.is_in(log) && !ends_a_run()) {
             self.go_by_ids();
         } else if seen.is_long() {
             self.ids = Ids::Named(self.next_chain());

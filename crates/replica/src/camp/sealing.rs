@@ -6,10 +6,11 @@ use floodline_record::Writer;
 use rand_chacha::rand_core::RngCore;
 
 use crate::bodies::{BodyStore, remains};
+use crate::custody::COPIES;
 use crate::custody::holdings::Lane;
-use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, SyncMessage};
+use crate::link::{LOCAL, Link};
 use crate::log::{Entry, Segment, forks};
 use crate::repair::Orphans;
 use crate::storage::eviction::Use;
@@ -23,7 +24,10 @@ use crate::{Millis, Replica};
 const MAX_LOOSE_BYTES: u64 = 2 << 20;
 /// While a contact lasts, what is written meanwhile is sealed this often: at first, and once it proves to be a stay.
 const RESEAL: (Millis, Millis) = (Millis::seconds(12), Millis::seconds(60));
-/// And this often for marks of "do not disclose".
+/// In a divided fleet each segment costs about 200 bytes on every link of the province, which is thirty summaries. So a
+/// write that is made during a vehicle's visit waits for the next one, unless the vehicle stays for this long.
+const PARKED_AFTER: Millis = Millis::minutes(5);
+/// Marks of "do not disclose" are sealed this often in any contact.
 const RESEAL_FOR_A_MARK: Millis = Millis::seconds(1);
 /// And this soon, while the camp has to rely on a keeper that takes segments only.
 pub(crate) const LEAN_SEAL: Millis = Millis(500);
@@ -53,7 +57,11 @@ impl Replica {
         // Another camp's kiosk gives a person's place until their mark arrives.
         let is_urgent = self.log.index().bears_on_marks(&entry.write.update);
         let far = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far && !exchange.is_paced());
-        if let Some(opened) = far.filter_map(|(id, _)| self.links.get(id)).map(|link| link.opened).max() {
+        let far = far.filter_map(|(id, _)| self.links.get(id));
+        // Writes that were made before the contact have been held up already, and tend to come in numbers.
+        let age = Millis::seconds(self.cx.wall.0.saturating_sub(entry.write.update.at.0).clamp(0, 86_400) as u64);
+        let can_wait = |link: &Link| !is_urgent && age <= self.cx.now - link.opened && self.can_keep_writes_from(link);
+        if let Some(opened) = far.filter(|link| !can_wait(link)).map(|link| link.opened).max() {
             let pause = if self.cx.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 };
             self.cx.timers.set(Timer::Seal, self.last_seal + if is_urgent { RESEAL_FOR_A_MARK } else { pause });
         }
@@ -62,6 +70,25 @@ impl Replica {
             self.cx.timers.set(Timer::Seal, due.max(self.last_seal + RESEAL.0));
         }
         Ok(())
+    }
+
+    /// Whether the peer is a vehicle in a divided fleet, and this camp's writes are on three disks without it.
+    fn can_keep_writes_from(&self, link: &Link) -> bool {
+        let is_a_vehicle = link.is_far() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
+        is_a_vehicle && self.districts.is_divided() && self.hub.keepers.len() >= COPIES - 1
+    }
+
+    /// Seals what has been written during a vehicle's visit, once that has lasted. It is called in every poll, since a timer
+    /// for sealing would ring after the vehicle had gone.
+    pub(crate) fn seal_for_parked_vehicles(&mut self) {
+        let mut visitors = self.exchanges.keys().filter_map(|id| self.links.get(id)?.peer.as_ref());
+        if self.districts.is_divided()
+            && visitors.any(|peer| peer.bond == Bond::Far && peer.role.is_vehicle())
+            && self.cx.disk.bytes(Table::Loose) > 0
+        {
+            let due = self.last_seal + PARKED_AFTER;
+            if self.cx.now >= due { self.seal_all() } else { self.cx.timers.set(Timer::Offer, due) }
+        }
     }
 
     /// Seals every loose entry, and then adds the segments that thin links have brought meanwhile.

@@ -191,7 +191,8 @@ impl Replica {
 
     fn next_entry(&mut self, mut handed: Handed) -> Entry {
         if let Some(past) = &mut handed.write.proof.signature.past {
-            past.choose_name(&self.log);
+            let previous = || self.log.entry(&*self.cx.disk, self.log.loose_position(handed.after?)?);
+            past.choose_name(&self.log, || previous()?.write.proof.signature.past);
         } else if handed.seen.is_long() {
             // It has done its work, and would crowd the other writes' pasts out of their share of each disk.
             let has_needs = self.log.meets(&handed.needs);

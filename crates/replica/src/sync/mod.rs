@@ -829,6 +829,7 @@ impl Replica {
 
     /// Moves every exchange on, after whatever has happened.
     pub(crate) fn advance_exchanges(&mut self) {
+        self.seal_for_parked_vehicles();
         while let Some(id) = self.exchanges.next_turn(&mut self.cx, &mut self.links) {
             self.join_exchange(id);
         }
