@@ -51,7 +51,7 @@ pub enum Grounds<'a> {
     /// Another device has counted the holders for one that keeps a second copy, and no receipts.
     Reported { reached: Reached, has_text: bool },
     /// The copy has only the summaries of this span, which may go once three shelters have them.
-    Summaries(&'a Sheltered, Span),
+    Summaries { sheltered: &'a Sheltered, gossip: &'a GossipState, membership: &'a Membership, span: Span },
     /// The same disk keeps a pledged copy.
     Duplicate,
     /// It was made from a copy that others answer for: a report, the remains of a bundle, or a core.
@@ -79,7 +79,7 @@ pub fn permit<T>(copy: T, grounds: Grounds) -> Option<Release<T>> {
             Reached::BelowFloor => !has_text,
             Reached::Custody => true,
         },
-        Grounds::Summaries(sheltered, span) => sheltered.has_segment(span),
+        Grounds::Summaries { sheltered, gossip, membership, span } => sheltered.has_segment(gossip, membership, span),
         Grounds::Duplicate | Grounds::Derived => true,
         Grounds::Cached(role) => role != Role::Shelter,
         Grounds::False { membership, disproof, bundle } => disproof.disproves(membership, bundle),

@@ -5,10 +5,9 @@
 //! depends on, and what it places itself depends on all that it has. So its receipt speaks for nearly its whole log.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use floodline_context::version::{Span, Stream, VersionVector};
-use floodline_fleet::{Claims, Role};
+use floodline_fleet::Role;
 use floodline_log::{Item, Log, Offset};
 use floodline_membership::{Membership, Site};
 use floodline_record::Writer;
@@ -17,6 +16,7 @@ use hashbrown::HashMap;
 
 use crate::COPIES;
 use crate::body_store::BodyStore;
+use crate::holdings::BodyRange;
 use crate::notices::GossipState;
 use crate::release::{Grounds, Release, permit};
 
@@ -27,8 +27,8 @@ pub struct Sheltered(Option<Positions>);
 struct Positions {
     /// Shelters at three sites have had these, with all their past.
     had: VersionVector,
-    /// In a divided fleet, they have these as segments. A shelter may have had another district's only as cores.
-    as_segments: Option<VersionVector>,
+    /// They certainly had these as segments, since the fleet was not divided then. Nothing if it still is not.
+    undivided: Option<VersionVector>,
 }
 
 /// For each stream, the three sites that have got furthest in it, the furthest first. Any other site's past through that
@@ -51,12 +51,10 @@ impl Furthest {
     }
 
     /// The sites that have any of a span have what it `needs`. Call it for the log's items, the latest first.
-    fn add_past(&mut self, span: Span, needs: &VersionVector, counts: impl Fn(Site, Stream) -> bool) {
+    fn add_past(&mut self, span: Span, needs: &VersionVector) {
         let within = self.0.get(&span.stream.0).into_iter().flatten().filter(|leader| leader.0 >= span.first);
         let sites = Vec::from_iter(within.map(|leader| leader.1));
-        needs
-            .iter()
-            .for_each(|(stream, n)| self.raise(stream, n, sites.iter().copied().filter(|&it| counts(it, stream))));
+        needs.iter().for_each(|(stream, n)| self.raise(stream, n, sites.iter().copied()));
     }
 
     fn reached_by_enough(&self, stream: Stream) -> u32 {
@@ -64,22 +62,16 @@ impl Furthest {
     }
 }
 
-/// The positions of the log that shelters at three sites have had, going only by the sites that `count` for each stream.
-fn at_three_sites(
-    gossip: &GossipState,
-    membership: &Membership,
-    log: &Log,
-    counts: impl Fn(Site, Stream) -> bool,
-) -> VersionVector {
+/// The positions of the log that shelters at three sites have had.
+fn at_three_sites(gossip: &GossipState, membership: &Membership, log: &Log) -> VersionVector {
     let mut pledged = Furthest::default();
     for (&device, holdings) in gossip.holdings().iter().filter(|&(&device, _)| !membership.is_lost(device)) {
         if let Some(shelter) = membership.get(device).filter(|holder| holder.role == Role::Shelter) {
             let site = membership.site_of(shelter);
-            let positions = holdings.last_positions().filter(|&(stream, _)| counts(site, stream));
-            positions.for_each(|(stream, n)| pledged.raise(stream, n, [site]));
+            holdings.last_positions().for_each(|(stream, n)| pledged.raise(stream, n, [site]));
         }
     }
-    log.items_from(0).rev().for_each(|(_, item)| pledged.add_past(item.span, &item.needs, &counts));
+    log.items_from(0).rev().for_each(|(_, item)| pledged.add_past(item.span, &item.needs));
     log.vector().iter().map(|(stream, _)| (stream, pledged.reached_by_enough(stream))).collect()
 }
 
@@ -94,18 +86,9 @@ impl Sheltered {
         if self.0.is_some() {
             return;
         }
-        let had = at_three_sites(gossip, membership, log, |_, _| true);
-        let as_segments = membership.is_divided().then(|| {
-            let district = |it: &Claims| Some((membership.site_of(it), membership.first_district(it.device)?));
-            let (districts, cuts) = (BTreeMap::from_iter(membership.shelters().filter_map(district)), log.cuts());
-            let mut positions = at_three_sites(gossip, membership, log, |site, stream| {
-                let is_home = |&it| membership.first_district(stream.0.device) == Some(it);
-                cuts.is_of_editions(stream) || districts.get(&site).is_some_and(is_home)
-            });
-            cuts.common().iter().for_each(|(stream, n)| positions.raise(stream, n.min(had.get(stream))));
-            positions
-        });
-        self.0 = Some(Positions { had, as_segments });
+        let had = at_three_sites(gossip, membership, log);
+        let undivided = membership.is_divided().then(|| log.cuts().common().clone());
+        self.0 = Some(Positions { had, undivided });
     }
 
     /// As far as `find` found, if no notice has come since.
@@ -114,8 +97,14 @@ impl Sheltered {
     }
 
     /// The same, but a core does not count. It never holds an update whole, as a segment does if there is no body.
-    pub fn has_segment(&self, span: Span) -> bool {
-        self.0.as_ref().is_some_and(|it| it.as_segments.as_ref().unwrap_or(&it.had).has(span))
+    /// A shelter may have had any of a position's past as cores, so only a receipt for the span itself will do.
+    pub fn has_segment(&self, gossip: &GossipState, membership: &Membership, span: Span) -> bool {
+        let is_pledged = |lane| gossip.holders_of(membership, lane).sites().len() >= COPIES;
+        self.0.as_ref().is_some_and(|Positions { had, undivided }| {
+            had.has(span)
+                && (undivided.as_ref().is_none_or(|it| it.has(span))
+                    || BodyRange::both(span).into_iter().any(is_pledged))
+        })
     }
 
     /// The oldest segments that may go, so as to free about `excess` bytes.
@@ -146,8 +135,14 @@ impl Sheltered {
                 break;
             }
             let is_spare_core = is_unsigned(item) && (Some(offset) > last_exposed || self.has(span));
-            let sheltered =
-                permit(offset, if is_spare_core { Grounds::Derived } else { Grounds::Summaries(self, span) });
+            let sheltered = permit(
+                offset,
+                if is_spare_core {
+                    Grounds::Derived
+                } else {
+                    Grounds::Summaries { sheltered: self, gossip, membership, span }
+                },
+            );
             // A body that is held here is no use without its summary.
             let release = sheltered.filter(|_| item.is_core() || !body_store.has_any_of(span));
             if let Some(release) = release.or_else(|| gossip.release_span(offset, membership, span, role)) {
@@ -183,7 +178,7 @@ mod tests {
             }
             for _ in 0..8 {
                 let ((stream, first), needs) = (position(), VersionVector::from_iter([position(), position()]));
-                furthest.add_past(Span { stream, first, last: first }, &needs, |_, _| true);
+                furthest.add_past(Span { stream, first, last: first }, &needs);
                 logs.iter_mut().filter(|log| log.get(stream) >= first).for_each(|log| log.merge(&needs));
             }
             let streams = VersionVector::from_iter((0..6).map(|n| (stream(n), 0)));

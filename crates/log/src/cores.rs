@@ -1,7 +1,7 @@
 //! A *core* is a segment without its writers' signatures and its bodies' digests, in about half the bytes.
 //!
-//! A segment becomes a core when it leaves its district. The device that hands it over signs it as a *voucher*, and so does
-//! the device that takes it, each having checked every signature in it. A core has its segment's positions and
+//! A segment becomes a core when it leaves its district, or crosses a pass that may be full. Two devices of different camps
+//! sign it as its *vouchers*, each having checked every signature in it. A core has its segment's positions and
 //! dependencies, so a log admits either form. See journal/cores.md.
 
 use std::sync::Arc;
@@ -62,6 +62,12 @@ pub fn may_vouch(membership: &Membership, [first, second]: [DeviceId; 2]) -> boo
     site_of_voucher(membership, first).zip(site_of_voucher(membership, second)).is_some_and(|(one, other)| one != other)
 }
 
+/// The device whose word a stored segment carries, if that word says that `district` keeps the segment. It is not checked.
+pub fn endorser_of(stored: &[u8], district: Option<DistrictId>) -> Option<DeviceId> {
+    let Sealed { form: Form::Endorsed(first), .. } = decode(stored)? else { return None };
+    (first.district == district).then_some(first.device)
+}
+
 fn without_digest(update: &Update) -> Update {
     Update { body: update.body.and(Some(Digest::OMITTED)), ..update.clone() }
 }
@@ -91,8 +97,8 @@ impl Origin {
 }
 
 impl Voucher {
-    fn sign(me: &Enrolment, segment: &Segment, before: Chain, origin: &Origin) -> Self {
-        let signature = me.secret.sign(VOUCHER, &statement(segment, before, origin));
+    fn sign(me: &Enrolment, statement: &[u8; 32], origin: &Origin) -> Self {
+        let signature = me.secret.sign(VOUCHER, statement);
         Self { district: origin.district, device: me.certificate.claims.device, signature }
     }
 }
@@ -104,6 +110,11 @@ impl Vouchers {
 
     pub fn district(&self) -> Option<DistrictId> {
         self.origin.district
+    }
+
+    /// The first voucher's word, given the signature that the core has in place of its hub's.
+    pub(super) fn first(&self, signature: Signature) -> Voucher {
+        Voucher { district: self.origin.district, device: self.devices[0], signature }
     }
 
     /// The contents of the core that has these vouchers. Nothing if they do not fit its span.
@@ -132,25 +143,44 @@ impl Segment {
     }
 
     /// If it is a core, which has these `bytes`.
-    pub(super) fn vouchers(&self, bytes: &[u8]) -> Option<[DeviceId; 2]> {
+    pub(super) fn vouchers(&self, bytes: &[u8]) -> Option<Vouchers> {
         let Sealed { form: Form::Core(vouchers), .. } = self.is_core().then(|| decode(bytes))?? else { return None };
-        Some(vouchers.devices)
+        Some(vouchers)
+    }
+
+    /// Whether it is a whole segment, with these `bytes`, of which the sender means only the core to be kept.
+    pub fn is_vouched(&self, bytes: &[u8]) -> bool {
+        self.cut.is_empty() && matches!(decode(bytes), Some(Sealed { form: Form::Vouched(_), .. }))
     }
 
     /// Adds this device's word to the `bytes` of a whole segment that it has verified, and that `district` keeps.
-    pub fn vouch(&self, bytes: &[u8], me: &Enrolment, district: Option<DistrictId>) -> Option<Vec<u8>> {
+    pub fn vouch(
+        &self,
+        bytes: &[u8],
+        me: &Enrolment,
+        district: Option<DistrictId>,
+        form: fn(Voucher) -> Form,
+    ) -> Option<Vec<u8>> {
         let sealed: Sealed = decode(bytes).filter(|_| self.cut.is_empty())?;
         let origin = Origin::new(self, district, sealed.head_after(self));
-        Some(encode(&Sealed { form: Form::Vouched(Voucher::sign(me, self, sealed.proof.before, &origin)), ..sealed }))
+        let word = Voucher::sign(me, &statement(self, sealed.proof.before, &origin), &origin);
+        Some(encode(&Sealed { form: form(word), ..sealed }))
     }
 
-    /// Makes the core of a whole segment that this device has verified, if its `bytes` have a first voucher's word.
-    /// It does not check that word: verifying the core does.
-    pub fn countersign(&self, bytes: &[u8], me: &Enrolment) -> Option<Vec<u8>> {
+    /// Makes the core of a whole segment that this device has verified, if its `bytes` have a first voucher's true word.
+    pub fn countersign(&self, bytes: &[u8], me: &Enrolment, membership: &Membership) -> Option<Vec<u8>> {
         let sealed: Sealed = decode(bytes)?;
-        let Form::Vouched(first) = &sealed.form else { return None };
-        let (origin, before) = (Origin::new(self, first.district, sealed.head_after(self)), sealed.proof.before);
-        Some(self.core([first, &Voucher::sign(me, self, before, &origin)], before, origin))
+        let (Form::Endorsed(first) | Form::Vouched(first)) = &sealed.form else { return None };
+        let before = sealed.proof.before;
+        let prepare = || {
+            let origin = Origin::new(self, first.district, sealed.head_after(self));
+            let statement = statement(self, before, &origin);
+            membership.verify(first.device, VOUCHER, &statement, &first.signature)?;
+            Ok::<_, Fault>((origin, statement, pack_without_digests(self.updates.iter().map(Arc::as_ref))))
+        };
+        let (origin, statement, packed) =
+            Arc::unwrap_or_clone(membership.checks.once(&[b"core", bytes], prepare).ok()?);
+        Some(self.core([first, &Voucher::sign(me, &statement, &origin)], before, origin, packed))
     }
 
     /// A core of these contents, whatever they are, for whoever has two devices' keys: the lab, or a test's thieves.
@@ -161,17 +191,18 @@ impl Segment {
         [before, head]: [Chain; 2],
     ) -> Vec<u8> {
         let origin = Origin::new(self, district, head);
-        let vouchers = devices.each_ref().map(|device| Voucher::sign(device, self, before, &origin));
-        self.core(vouchers.each_ref(), before, origin)
+        let statement = statement(self, before, &origin);
+        let vouchers = devices.each_ref().map(|device| Voucher::sign(device, &statement, &origin));
+        self.core(vouchers.each_ref(), before, origin, pack_without_digests(self.updates.iter().map(Arc::as_ref)))
     }
 
-    fn core(&self, [first, second]: [&Voucher; 2], before: Chain, origin: Origin) -> Vec<u8> {
+    fn core(&self, [first, second]: [&Voucher; 2], before: Chain, origin: Origin, packed: Vec<u8>) -> Vec<u8> {
         encode(&Sealed {
             span: self.span,
             needs: self.needs.clone(),
             proof: Proof { before, signature: first.signature },
             runs: Vec::new(),
-            packed: pack_without_digests(self.updates.iter().map(Arc::as_ref)),
+            packed,
             form: Form::Core(Vouchers {
                 origin,
                 devices: [first.device, second.device],

@@ -9,7 +9,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use super::{Cuts, Item, ItemRow, Log, Offset, Overlap, Segment, Writers, needing_advice};
+use super::{CoreRow, Cuts, Item, ItemRow, Log, Offset, Overlap, Segment, Writers, needing_advice};
 
 pub(super) const KEY: &[u8] = b"floor";
 
@@ -184,7 +184,7 @@ impl Log {
         if let Some(offset) = self.core_of(disk, segment)
             && let Some(mut item_row) = disk.load::<ItemRow>(Table::Items, &offset.to_be_bytes())
         {
-            item_row.overlap.0.iter_mut().for_each(|overlap| overlap.vouchers.0 = None);
+            item_row.overlap.0.iter_mut().for_each(|overlap| overlap.core.0 = None);
             item_row.item.bytes = bytes.len() as u32;
             disk.save(Table::Items, &offset.to_be_bytes(), &item_row);
             disk.put(Table::Segments, &offset.to_be_bytes(), bytes);
@@ -195,7 +195,8 @@ impl Log {
             self.version += 1;
             return;
         }
-        let (offset, Segment { span, needs, .. }, vouchers) = (self.next, segment, segment.vouchers(bytes));
+        let (offset, Segment { span, needs, .. }) = (self.next, segment);
+        let core = segment.vouchers(bytes).as_ref().map(CoreRow::of);
         let item = Item {
             span: *span,
             needs: needs.clone(),
@@ -205,9 +206,9 @@ impl Log {
             repeats: Vec::new(),
             written: self.last_written(span.stream),
             own: false,
-            vouchers,
+            vouchers: core.map(|core| core.vouchers),
         };
-        let overlap = Trailing(vouchers.map(|_| Overlap { vouchers: Trailing(vouchers), ..Overlap::default() }));
+        let overlap = Trailing(core.map(|_| Overlap { core: Trailing(core), ..Overlap::default() }));
         let item_row = ItemRow { item, heads: Default::default(), early: Vec::new(), overlap };
         disk.save(Table::Items, &offset.to_be_bytes(), &item_row);
         disk.put(Table::Segments, &offset.to_be_bytes(), bytes);

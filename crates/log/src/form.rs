@@ -14,6 +14,8 @@ pub enum Form {
     /// It has its hub's signature and its writers'.
     #[default]
     Whole,
+    /// The same, with a first voucher's word. Whoever holds it can then make its core, if it is of another camp.
+    Endorsed(Voucher),
     /// The same, while it crosses the link at whose end it becomes a core.
     Vouched(Voucher),
     Core(Vouchers),
@@ -24,11 +26,12 @@ pub enum Form {
 const EDITION: u8 = 1;
 const CORE: u8 = 2;
 const VOUCHED: u8 = 3;
+const ENDORSED: u8 = 4;
 
 impl Form {
     /// Whether it has its writers' signatures and its bodies' digests.
     pub fn is_whole(&self) -> bool {
-        matches!(self, Self::Whole | Self::Vouched(_))
+        matches!(self, Self::Whole | Self::Endorsed(_) | Self::Vouched(_))
     }
 }
 
@@ -36,6 +39,7 @@ impl Serialize for Form {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self {
             Self::Whole => serializer.serialize_unit(),
+            Self::Endorsed(voucher) => (ENDORSED, voucher).serialize(serializer),
             Self::Vouched(voucher) => (VOUCHED, voucher).serialize(serializer),
             Self::Core(vouchers) => (CORE, vouchers).serialize(serializer),
             Self::Edition(imprint) => (EDITION, imprint).serialize(serializer),
@@ -62,6 +66,7 @@ impl<'de> Visitor<'de> for Tagged {
         // Reading one byte can fail only at the end of the input.
         let form = match parts.next_element::<u8>() {
             Err(_) | Ok(None) => Some(Form::Whole),
+            Ok(Some(ENDORSED)) => parts.next_element()?.map(Form::Endorsed),
             Ok(Some(VOUCHED)) => parts.next_element()?.map(Form::Vouched),
             Ok(Some(CORE)) => parts.next_element()?.map(Form::Core),
             Ok(Some(EDITION)) => parts.next_element()?.map(Form::Edition),

@@ -4,6 +4,7 @@
 
 mod abridged;
 mod advice;
+mod annex;
 mod checkpoints;
 mod cores;
 mod cuts;
@@ -36,14 +37,17 @@ use floodline_context::rows::{Rows, encode, number_in};
 use floodline_context::trailing::Trailing;
 use floodline_context::version::{HighWaterMarks, Position, Span, Stream, VersionVector};
 use floodline_disk::{Disk, Table};
+use floodline_fleet::DistrictId;
 use floodline_membership::Membership;
 use floodline_record::{DeviceId, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
 pub use self::abridged::Omitted;
 pub use self::advice::needing_advice;
+pub use self::annex::annex_of;
 pub use self::checkpoints::Checkpoints;
-pub use self::cores::may_vouch;
+use self::cores::Vouchers;
+pub use self::cores::{Voucher, endorser_of, may_vouch};
 pub use self::cuts::Cuts;
 pub use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
 use self::dates::{Written, date_of, next_date};
@@ -100,7 +104,7 @@ impl Item {
 }
 
 enum Kept {
-    Sealed { vouchers: Option<[DeviceId; 2]> },
+    Sealed { core: Option<CoreRow> },
     Loose { own: bool },
 }
 
@@ -121,7 +125,20 @@ struct Overlap {
     /// The first and last of each run of its positions that the log had had in the other form. They are not `repeats`.
     known: Vec<(u32, u32)>,
     /// Present if the item is a core.
-    vouchers: Trailing<[DeviceId; 2]>,
+    core: Trailing<CoreRow>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct CoreRow {
+    vouchers: [DeviceId; 2],
+    /// The district that keeps its segment.
+    home: Option<DistrictId>,
+}
+
+impl CoreRow {
+    fn of(vouchers: &Vouchers) -> Self {
+        Self { vouchers: vouchers.devices, home: vouchers.district() }
+    }
 }
 
 impl Overlap {
@@ -156,6 +173,8 @@ pub struct Log {
     by_end: BTreeMap<Position, Offset>,
     /// The cores, likewise.
     cores: BTreeMap<Position, Offset>,
+    /// The cores' last positions, by the district that keeps their segments.
+    core_homes: BTreeMap<DistrictId, BTreeSet<Position>>,
     loose: BTreeMap<UpdateId, Position>,
     /// What has been let go, or skipped.
     floor: Base,
@@ -216,7 +235,11 @@ impl Log {
             self.cuts.add(item_row.item.span, &item_row.item.needs, cut, is_followed);
         }
         let ItemRow { item, heads, early, overlap } = item_row;
-        let item = Item { vouchers: overlap.0.and_then(|overlap| overlap.vouchers.0), ..item };
+        let core = overlap.0.and_then(|overlap| overlap.core.0);
+        let item = Item { vouchers: core.map(|core| core.vouchers), ..item };
+        if let Some(home) = core.and_then(|core| core.home) {
+            self.core_homes.entry(home).or_default().insert(item.span.end());
+        }
         self.needed_through_cuts.extend(item.needs.beyond(&self.vector).iter().map(|(stream, _)| stream));
         let Span { stream, last, .. } = item.span;
         self.frontier.retain(|stream, n| n > item.needs.get(stream));
@@ -243,6 +266,7 @@ impl Log {
     fn forget(&mut self, offset: Offset) {
         if let Some(item) = self.items.remove(&offset) {
             if item.is_core() { &mut self.cores } else { &mut self.by_end }.remove(&item.span.end());
+            self.core_homes.values_mut().filter(|_| item.is_core()).for_each(|ends| _ = ends.remove(&item.span.end()));
         }
         self.touched.get_mut().remove(&offset);
     }
@@ -338,7 +362,7 @@ impl Log {
         let (offset, new) = self.store_item(
             disk,
             segment,
-            Kept::Sealed { vouchers: segment.vouchers(bytes) },
+            Kept::Sealed { core: segment.vouchers(bytes).as_ref().map(CoreRow::of) },
             bytes.len(),
             membership,
         )?;
@@ -376,10 +400,11 @@ impl Log {
         let new_from = self.vector.get(span.stream) + 1;
         let (mut heads, mut early, mut repeats, mut new) =
             (HighWaterMarks::default(), Vec::new(), Vec::new(), Vec::new());
-        let vouchers = if let Kept::Sealed { vouchers } = form { vouchers } else { None };
+        let core = if let Kept::Sealed { core } = form { core } else { None };
+        let vouchers = core.map(|core| core.vouchers);
         let is_edition = !cut.is_empty() && vouchers.is_none();
         let cut = if is_edition { cut.clone() } else { Vec::new() };
-        let (mut doubted, mut overlap) = (Vec::new(), Overlap { cut, known: Vec::new(), vouchers: Trailing(vouchers) });
+        let (mut doubted, mut overlap) = (Vec::new(), Overlap { cut, known: Vec::new(), core: Trailing(core) });
         let entries = (span.first..=span.last).zip(segment.camp_positions().zip(updates));
         for (n, (position, update)) in entries.filter(|(n, _)| *n >= new_from) {
             let may_have = |id| heads.has(id) || self.writers.may_have(id);

@@ -58,7 +58,9 @@ impl Sealed {
     /// The contents, given what `packed` decodes to.
     pub(super) fn open(&self, updates: Vec<Update>) -> Option<Segment> {
         match &self.form {
-            Form::Whole | Form::Vouched(_) => Some(Segment::new(self.span, self.needs.clone(), &self.runs, updates)),
+            Form::Whole | Form::Endorsed(_) | Form::Vouched(_) => {
+                Some(Segment::new(self.span, self.needs.clone(), &self.runs, updates))
+            }
             Form::Core(vouchers) => vouchers.open(self.span, self.needs.clone(), updates),
             Form::Edition(imprint) => imprint.open(self, updates),
         }

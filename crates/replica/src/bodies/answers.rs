@@ -41,7 +41,9 @@ fn asks_for(asks: &Asks, asker: DeviceId, load: Load) -> bool {
     match load {
         Load::Body(id) => asks.bodies.contains(&id),
         Load::Report(inquirer, number) => inquirer == asker && asks.inquiries.contains_key(&number),
-        Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Bundle(_) | Load::Pushed(_) => false,
+        Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Annex(_) | Load::Bundle(_) | Load::Pushed(_) => {
+            false
+        }
         Load::Addendum(_) => false,
     }
 }

@@ -1,5 +1,6 @@
 //! Whole replicas making, carrying and admitting cores.
 
+mod annexes;
 mod theft;
 
 use floodline_disk::Table;

@@ -73,7 +73,12 @@ impl SharedKey {
                 // A report has merged records, and any shelter can make it again.
                 Load::Report(..) => None,
                 // These are never kept as answers.
-                Load::Segment(_) | Load::Bundle(_) | Load::Relayed(_) | Load::Pushed(_) | Load::Delta(_) => None,
+                Load::Segment(_)
+                | Load::Bundle(_)
+                | Load::Relayed(_)
+                | Load::Pushed(_)
+                | Load::Delta(_)
+                | Load::Annex(_) => None,
                 Load::Addendum(_) => None,
             },
             Self::SecondCopy(_) => Some(CopyKind::SecondCopy),

@@ -294,6 +294,8 @@ pub(crate) struct Follow {
     pub lean: bool,
     /// I have had these positions, and want the segments from each of them on again.
     pub again: Vec<Position>,
+    /// I have these spans of my district only as cores, and want their annexes.
+    pub cores: Vec<Span>,
     /// My vector counts segments that I did not keep.
     pub log_holes: bool,
     /// Present if I can take segments as deltas.
@@ -325,6 +327,8 @@ pub(crate) enum Load {
     Delta(Span),
     /// The texts of one bundle that belong to another district's records.
     Addendum(crate::bodies::addenda::Address),
+    /// What the receiver's core of this span lacks of its segment.
+    Annex(Span),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -96,7 +96,7 @@ pub(super) struct Loading {
     expected: BTreeMap<Load, Offer>,
     pub pushing: PushLink,
     pub unasked: Unasked,
-    rate: Rate,
+    pub rate: Rate,
 }
 
 impl Loading {
@@ -752,7 +752,7 @@ impl Replica {
             Load::Bundle(body_range) => self.log.retains(body_range.span) && !self.body_store.held().covers(body_range),
             Load::Body(_) | Load::Report(..) => self.lacks_answer(load),
             Load::Addendum(address) => !self.addenda.has_had(address),
-            Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Pushed(_) => false,
+            Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Annex(_) | Load::Pushed(_) => false,
         }
     }
 

@@ -3,6 +3,7 @@
 //! A contact can end at any byte. Asks and their answers are small, and go first. Then summaries, then receipts,
 //! then bodies. `next_bulk` has that order, and the little that may jump it in an overloaded valley.
 
+mod annexes;
 mod blocked;
 mod bodies;
 mod carrying;
@@ -32,6 +33,7 @@ use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::UpdateId;
 
+use self::annexes::Annexes;
 use self::blocked::Unblocking;
 use self::bodies::Loading;
 pub(crate) use self::memory_relay::{MemoryRelay, memory_allowance, segment_allowance};
@@ -158,6 +160,7 @@ pub(crate) struct Exchange {
     overdue: bool,
     is_peer_overdue: bool,
     ration: Ration,
+    annexes: Annexes,
     loading: Loading,
     /// Writes that have no position, and that the peer should hold too.
     pub waiting_due: VecDeque<UpdateId>,
@@ -241,7 +244,7 @@ impl Exchange {
 
     /// The positions whose summaries the peer holds, or has let go of because they were safe.
     fn logged(&self) -> VersionVector {
-        if self.has_holes { VersionVector::default() } else { self.confirmed.clone() }
+        if self.has_holes { VersionVector::default() } else { self.annexes.before_cores(self.confirmed.clone()) }
     }
 
     /// The size of a message that has just been chosen, with the rest of the load that it begins.
@@ -272,6 +275,7 @@ impl Exchange {
     /// Whether the peer can be expected to have the whole segment with that position.
     fn peer_has_segment(&self, log: &Log, position: Position) -> bool {
         self.feeding.as_ref().map_or(&self.confirmed, Feeding::sent).has(position.into())
+            && !self.annexes.is_lacked(position)
             && log.segments_in(position.into()).any(|(offset, segment)| self.scope.sends_whole(offset, segment))
     }
 
@@ -429,6 +433,7 @@ impl Replica {
             overdue,
             is_peer_overdue: false,
             ration: if is_rationed { Ration::new(overdue) } else { Ration::lifted() },
+            annexes: Annexes::default(),
             loading: Loading::default(),
             waiting_due: VecDeque::new(),
             unplaced_listed: 0,
@@ -844,7 +849,8 @@ impl Replica {
                 || self.exchanges.next_item(&self.log, id).is_some()
                 || self.exchanges[&id].next_in_transit(&self.transit).is_some()
                 || self.exchanges[&id].next_in_batch(&self.log, &self.batch).is_some()
-                || self.due_notice(id).is_some();
+                || self.due_notice(id).is_some()
+                || self.exchanges.has_annex_due(&self.log, id);
             let Some(exchange) =
                 self.exchanges.get_mut(&id).filter(|exchange| exchange.joined && exchange.knows_what_peer_has())
             else {
@@ -894,8 +900,8 @@ impl Replica {
 
     /// The next bulk for a link that has room. A transfer that has begun is always finished first.
     ///
-    /// An ordinary pass then sends whole writes that cannot wait for a segment, summaries, notices, writers' proofs, relayed
-    /// segments, and bodies, in that order. A few notices and the bodies that custody needs may go ahead of the summaries.
+    /// An ordinary pass then sends whole writes that cannot wait for a segment, summaries, notices, annexes, writers' proofs,
+    /// relayed segments, and bodies, in that order. A few notices and the bodies that custody needs may go ahead of the summaries.
     /// A rationed pass gives notices and other bodies only their ration, and a thin link sends them only after all summaries.
     pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
         let exchange =
@@ -975,6 +981,7 @@ impl Replica {
         let first = if jumps_the_queue { self.next_load(id) } else { None };
         let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
         let backlog = backlog
+            .or_else(|| self.exchanges.next_annex(&*self.cx.disk, &self.log, id))
             .or_else(|| self.exchanges.say_drained(id))
             .or_else(|| self.exchanges.next_pasts(&*self.cx.disk, id));
         let backlog = backlog.or_else(|| {

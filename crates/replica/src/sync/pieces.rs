@@ -162,6 +162,15 @@ impl Replica {
                 let opening = Opening::of_segment(&incoming.bytes, &self.membership, &self.cx.workers);
                 return self.take_if_verified(id, incoming, Ok(Opened::NotYet(opening)));
             }
+            Load::Annex(span) => match self.log.join_annex(&*self.cx.disk, span, &incoming.bytes) {
+                Some(bytes) => {
+                    let opening = Opening::of_segment(&bytes, &self.membership, &self.cx.workers);
+                    // The core came from another device, and may be of another history than the peer's segment.
+                    let incoming = Incoming { bytes, may_differ: true, ..incoming };
+                    return self.take_if_verified(id, incoming, Ok(Opened::NotYet(opening)));
+                }
+                None => false,
+            },
             Load::Relayed(span) => {
                 let is_asked_for = self.exchanges[&id].has_asked_to_relay;
                 let verified = Segment::verify(&incoming.bytes, &self.membership);
@@ -221,6 +230,11 @@ impl Replica {
             Ok(Opened::NotYet(opening)) => {
                 self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?.verifying = Some((incoming, opening));
             }
+            Ok(Opened::Segment(segment)) if matches!(incoming.load, Load::Annex(_)) => {
+                let useful = self.log.core_ending_at(segment.span.end()).is_some()
+                    && self.take_again(id, &segment, &incoming.bytes);
+                self.count_load(id, &incoming, useful);
+            }
             Ok(Opened::Segment(segment)) => {
                 let is_relayed = !segment.is_core()
                     && !self.log.retains(segment.span)
@@ -260,7 +274,7 @@ impl Replica {
         let traffic = self.traffic(id);
         *match incoming.load {
             _ if !useful => &mut traffic.duplicates,
-            Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) => &mut traffic.summaries,
+            Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Annex(_) => &mut traffic.summaries,
             Load::Pushed(_) => &mut traffic.pushed,
             _ => &mut traffic.bodies,
         } += incoming.cost;
@@ -274,8 +288,8 @@ impl Replica {
         let (mut count, mut bytes, mut wasted) = (0, 0, 0);
         partials.0.retain(|partial| {
             let done = matches!(partial.load, Load::Segment(span) | Load::Delta(span) if self.has_no_use_for(span));
-            // No later contact will have the same batch of pushed bodies.
-            let done = done || matches!(partial.load, Load::Pushed(_));
+            // No later contact will have the same batch of pushed bodies, and an annex is sent from its start.
+            let done = done || matches!(partial.load, Load::Pushed(_) | Load::Annex(_));
             let keep = !done && count < MAX_PARTIALS && bytes + partial.bytes.len() <= MAX_PARTIAL_BYTES;
             if keep {
                 (count, bytes) = (count + 1, bytes + partial.bytes.len());

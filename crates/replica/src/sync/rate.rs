@@ -21,6 +21,10 @@ impl Rate {
         Self(bytes * 1000 / (took.0 + 1000))
     }
 
+    pub fn bytes_in(self, seconds: u64) -> u64 {
+        self.0 * seconds
+    }
+
     pub fn offer_bytes(self) -> u64 {
         (self.0 * OFFER_SECONDS).clamp(OFFER_BYTES.0, OFFER_BYTES.1)
     }

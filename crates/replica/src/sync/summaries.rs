@@ -21,7 +21,7 @@ use crate::storage::rows::encode;
 use crate::storage::{log_holes, log_reset};
 use crate::sync::transit::{Elsewhere, Transit};
 use crate::sync::vouching::{Voucher, voucher};
-use crate::sync::{Exchange, Exchanges};
+use crate::sync::{Exchange, Exchanges, annexes};
 use crate::thin::{Batch, neighbours};
 use crate::timers::Timer;
 use crate::version::{Position, Span, Stream, VersionVector};
@@ -63,6 +63,10 @@ pub(super) struct Feeding {
 impl Feeding {
     pub fn sent(&self) -> &VersionVector {
         &self.sent
+    }
+
+    pub fn is_lean(&self) -> bool {
+        self.lean
     }
 
     /// Whether the log, at this version, has nothing more that the peer can be sent.
@@ -167,7 +171,20 @@ impl Exchange {
         stored: Vec<u8>,
     ) -> Vec<u8> {
         let home = self.scope.home_of(logged);
-        if self.sends_whole(logged) { stored } else { voucher.send(peer.device, home, stored) }
+        match self.bond {
+            _ if !self.sends_whole(logged) => voucher.send(peer.device, home, stored),
+            Bond::Far | Bond::Aside => voucher.endorse(peer.device, home, stored),
+            _ => stored,
+        }
+    }
+
+    /// Whether a segment that the peer should have whole had better go as a core first.
+    fn sends_cores_first(&self) -> bool {
+        self.ration.is_in_force()
+            && !self.is_paced()
+            && self.takes_annexes()
+            && self.annexes.is_backlog_long(self.loading.rate)
+            && self.feeding.as_ref().is_some_and(|feeding| feeding.wound_back_from.is_none())
     }
 
     /// Whether one end is a phone that walks between camps and may have to carry in transit, and the other is its hub.
@@ -310,6 +327,7 @@ impl Replica {
             at_most,
             lean: full,
             again,
+            cores: annexes::wanted(&self.log, &self.districts, &self.stays),
             log_holes: self.log_holes.has_any(),
             deltas: deltas_except.map(terms),
         }
@@ -365,6 +383,10 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let mut sent = follow.vector.or_else(|| exchange.shared.vector.clone()).ok_or(Fault::OutOfTurn)?;
         exchange.has_holes = follow.log_holes;
+        exchange.annexes.start(follow.cores)?;
+        if exchange.ration.is_in_force() {
+            exchange.annexes.weigh_backlog(&self.log, &sent);
+        }
         if exchange.bond == Bond::Camp && exchange.feeding.is_none() {
             // While it was not following, it declined bodies for want of their summaries.
             exchange.loading.start_afresh();
@@ -515,8 +537,16 @@ impl Replica {
         let is_whole = !item.is_core() && self.exchanges[&id].sends_whole(Some((offset, span)));
         let rows = self.pasts.within(span).filter(|_| is_whole);
         let rows: Vec<_> = rows.filter_map(|row| Some((row, self.needs_pasts(id, row)?))).collect();
-        let exchange = self.exchanges.get_mut(&id)?;
-        if is_whole && exchange.bond == Bond::Far && exchange.feeding.as_ref().is_some_and(|feeding| !feeding.lean) {
+        let (exchange, stored) = (self.exchanges.get_mut(&id)?, self.cx.disk.get(Table::Segments, &key)?);
+        // A peer that may be left with the only copy needs the segment whole at once.
+        let may_wait = is_whole && exchange.sends_cores_first() && rows.iter().all(|it| it.1 == Need::AfterBodies);
+        let core = may_wait.then(|| voucher.make_core(exchange.scope.home_of(Some((offset, span))), &stored)).flatten();
+        if core.is_some() || peer.district.is_some_and(|theirs| self.log.is_core_of(theirs, span.end())) {
+            exchange.annexes.note_core(span);
+        } else if is_whole
+            && exchange.bond == Bond::Far
+            && exchange.feeding.as_ref().is_some_and(|feeding| !feeding.lean)
+        {
             exchange.loading.unasked.note_segment(span);
         }
         // Bundles go abroad only after their summaries, so these have been passed over, and may have no other way out.
@@ -532,7 +562,7 @@ impl Replica {
                 Need::AfterBodies => exchange.pasts_spare.push_back(row),
             }
         }
-        let bytes = exchange.for_peer(voucher, peer, Some((offset, span)), self.cx.disk.get(Table::Segments, &key)?);
+        let bytes = core.unwrap_or_else(|| exchange.for_peer(voucher, peer, Some((offset, span)), stored));
         let (load, bytes, offset) = exchange.feeding.as_ref()?.cheapest_form(&self.log, span, bytes);
         self.exchanges.start_load(id, load, bytes, offset)
     }
@@ -584,7 +614,7 @@ impl Replica {
     pub(super) fn take_segment(&mut self, id: LinkId, segment: &Segment, bytes: &[u8]) -> Result<bool, Fault> {
         if self.log.vector().has(segment.span) {
             let is_needless = segment.is_core() && self.log.has_summaries(segment.span);
-            return Ok(!is_needless && !self.has_no_use_for(segment.span) && self.keep_again(segment, bytes));
+            return Ok(!is_needless && !self.has_no_use_for(segment.span) && self.take_again(id, segment, bytes));
         }
         if !segment.is_core() {
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
@@ -659,6 +689,21 @@ impl Replica {
         }
         self.fetch_requests.review_soon(&mut self.cx);
         Ok(true)
+    }
+
+    /// Keeps a segment whose updates the log has had. Returns whether there was room.
+    pub(super) fn take_again(&mut self, id: LinkId, segment: &Segment, bytes: &[u8]) -> bool {
+        let replaces_a_core = !segment.is_core() && self.log.has_core_at(segment.span.end());
+        let is_kept = self.keep_again(segment, bytes);
+        if is_kept && replaces_a_core {
+            let (budget, (log, membership)) = (self.budget(), (&self.log, &self.membership));
+            let around = Surroundings { log, membership, districts: &self.districts };
+            self.stays.note_whole(&mut *self.cx.disk, around, self.links.peer(id), segment.span);
+            if !self.waiting.is_empty() {
+                self.waiting.store_carried(&mut self.cx, (log, membership), &mut self.body_store, budget, segment);
+            }
+        }
+        is_kept
     }
 
     /// Reads a segment into the index and the members' caches, and never stores it. Returns how many updates were new.

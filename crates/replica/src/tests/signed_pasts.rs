@@ -1,7 +1,7 @@
 //! No carrier can change what a write depends on, and no writer can use that to spoil its hub's stream.
 
 use floodline_fleet::Role::{Shelter, Truck};
-use floodline_record::{RecordId, Update, UpdateId};
+use floodline_record::{RecordId, Update, UpdateId, Writer};
 use serde_json::json;
 
 use crate::client::Seen;
@@ -92,6 +92,31 @@ fn a_backlog_that_is_placed_by_its_ids_is_one_run_that_other_logs_take() {
     bed.meet(TRUCK, BASE);
     assert!(writes.iter().all(|it| bed.read(BASE, it.write.update.id).is_some()));
     assert_eq!(bed.devices[BASE].log.items_from(0).count(), 1);
+}
+
+#[test]
+fn a_writer_whose_frontier_is_sometimes_long_does_not_end_segments() {
+    let (mut bed, ana) = valley();
+    let template = sighting(&mut bed).write.update;
+    bed.create(BASE, json!({"status": "seen"}));
+    let others = [NORTH, SOUTH, BASE].map(|hub| (bed.devices[hub].stream, 1));
+    [NORTH, SOUTH, BASE].into_iter().for_each(|hub| bed.meet(TRUCK, hub));
+    let (secret, mut before) = (bed.devices[SOUTH].enrolment.secret.clone(), PreviousHash::default());
+    let (writer, mut shown) = (Writer { incarnation: 7, ..template.id.writer }, ShownChain::default());
+    let mut after = None;
+    for (seq, streams) in (1..).zip([1, 3, 1, 3]) {
+        let update = Update { id: UpdateId { writer, seq }, ..template.clone() };
+        let seen = Seen { updates: [(ana.writer, ana.seq)].into_iter().collect(), ..Seen::default() };
+        let past = (others[..streams].iter().copied().collect(), Vec::new(), seen);
+        let handed = Handed::sign(&secret, (after, before, &shown), (update, None), past);
+        (after, before) = (Some(handed.write.update.id), handed.write.head().as_previous());
+        shown = handed.write.proof.past().unwrap().next_chain();
+        bed.devices[TRUCK].take_waiting(LOCAL, handed).unwrap();
+    }
+    let truck = &mut bed.devices[TRUCK];
+    truck.seal_all();
+    let spans = truck.log.items_from(0).map(|(_, item)| item.span).filter(|span| span.stream == truck.stream);
+    assert_eq!(Vec::from_iter(spans.map(|span| (span.first, span.last))), [(1, 4)]);
 }
 
 #[test]

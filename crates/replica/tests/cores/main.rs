@@ -36,9 +36,9 @@ impl World {
         match rng.gen_range(0..70) {
             0..10 => self.phones[phone].write(),
             10..24 => self.phones[phone].visit(&mut self.hubs[camp])?,
-            24..52 => self.between(pair, |from, to| from.feed(to, ALL, few))?,
+            24..52 => self.between(pair, |from, to| from.feed(to, ALL, few, rng.gen_bool(0.5)))?,
             // The sender has let go of all but the end of its log.
-            52..58 => self.between(pair, |from, to| from.feed(to, rng.gen_range(1..4), ALL))?,
+            52..58 => self.between(pair, |from, to| from.feed(to, rng.gen_range(1..4), ALL, false))?,
             58..65 => self.between(pair, |from, to| from.give_bundle(to, rng.gen_range(0..4)))?,
             65..67 => self.hubs[camp].district = rng.gen_range(0..DISTRICTS),
             67..69 => self.hubs[pair[0]].wipe(),
@@ -53,8 +53,8 @@ impl World {
         while before.replace(progress(self)) != Some(progress(self)) {
             self.phones.iter_mut().zip(&mut self.hubs).try_for_each(|(phone, hub)| phone.visit(hub))?;
             for pair in chain.windows(2).chain(chain.windows(2).rev()) {
-                self.between([pair[0], pair[1]], |from, to| from.feed(to, ALL, ALL))?;
-                self.between([pair[1], pair[0]], |from, to| from.feed(to, ALL, ALL))?;
+                self.between([pair[0], pair[1]], |from, to| from.feed(to, ALL, ALL, true))?;
+                self.between([pair[1], pair[0]], |from, to| from.feed(to, ALL, ALL, true))?;
             }
         }
         Ok(())

@@ -60,6 +60,8 @@ struct Item {
     update: Update,
     /// The vouchers' camps, if it is a core.
     vouchers: Option<[usize; 2]>,
+    /// The camp of the device whose word a whole segment carries.
+    endorser: Option<usize>,
 }
 
 pub struct Hub {
@@ -105,18 +107,23 @@ impl Hub {
         Ok(())
     }
 
-    /// Sends up to `most` items from the last `kept` of its log.
-    pub fn feed(&self, peer: &mut Self, kept: usize, mut most: usize) -> Verdict {
+    /// Sends up to `most` items from the last `kept` of its log. With `cores_first`, it makes cores at home too.
+    pub fn feed(&self, peer: &mut Self, kept: usize, mut most: usize, cores_first: bool) -> Verdict {
         for (item, taken_in) in &self.log[self.log.len().saturating_sub(kept)..] {
             if peer.vector.get(&item.stream) >= Some(&item.position) {
                 continue;
             }
             let mut item = item.clone();
-            if item.vouchers.is_none() && *taken_in != peer.district {
-                if self.may_vouch && peer.may_vouch && self.camp != peer.camp {
-                    item.vouchers = Some([self.camp, peer.camp]);
+            let is_abroad = *taken_in != peer.district;
+            if item.vouchers.is_none() {
+                let alone = item.endorser.filter(|&it| self.may_vouch && it != self.camp).map(|it| [it, self.camp]);
+                let together =
+                    (self.may_vouch && peer.may_vouch && self.camp != peer.camp).then_some([self.camp, peer.camp]);
+                item.vouchers = if is_abroad { alone.or(together) } else { alone.filter(|_| cores_first) };
+                item.endorser = item.endorser.or(together.map(|_| self.camp));
+                if item.vouchers.is_some() {
                     item.needs.retain(|_, _| self.rules.has(Rule::CoresKeepTheirNeeds));
-                } else if !self.rules.has(Rule::UnvouchedSegmentsGoWhole) {
+                } else if is_abroad && !self.rules.has(Rule::UnvouchedSegmentsGoWhole) {
                     continue;
                 }
             }
@@ -128,7 +135,7 @@ impl Hub {
         Ok(())
     }
 
-    /// Gives the peer the bundle of its `nth` whole segment, and that segment too if the peer has only the core.
+    /// Gives the peer the bundle of its `nth` whole segment, and its annex too if the peer has only the core.
     pub fn give_bundle(&self, peer: &mut Self, nth: usize) -> Verdict {
         let Some((whole, _)) = self.log.iter().filter(|(item, _)| item.vouchers.is_none()).nth(nth) else {
             return Ok(());
@@ -146,7 +153,7 @@ impl Hub {
         let update = Update { id: (usize::MAX, 0), past: BTreeSet::new(), needs: BTreeMap::new(), is_forged: true };
         for vouchers in [None, Some([self.camp; 2])] {
             let (stream, needs) = ((self.stream.0, u32::MAX), BTreeMap::new());
-            let item = Item { stream, position: 1, needs, update: update.clone(), vouchers };
+            let item = Item { stream, position: 1, needs, update: update.clone(), vouchers, endorser: Some(self.camp) };
             if peer.admits(&item) {
                 peer.add(item)?;
             }
@@ -171,7 +178,7 @@ impl Hub {
     fn place(&mut self, update: &Update) -> Verdict {
         let needs = self.vector(self.rules.has(Rule::SegmentsDependOnCores)).clone();
         let (stream, position) = (self.stream, self.vector(true).get(&self.stream).unwrap_or(&0) + 1);
-        self.add(Item { stream, position, needs, update: update.clone(), vouchers: None })
+        self.add(Item { stream, position, needs, update: update.clone(), vouchers: None, endorser: None })
     }
 }
 

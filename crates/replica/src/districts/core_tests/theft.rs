@@ -9,7 +9,7 @@ use floodline_record::{Timestamp, unpack};
 use super::*;
 use crate::Freight;
 use crate::link::fault::Fault;
-use crate::log::{Chain, Entry, Sealed, Segment, forks, may_vouch};
+use crate::log::{Chain, Entry, Form, Sealed, Segment, forks, may_vouch};
 use crate::storage::rows::{decode, encode};
 use crate::version::{Position, VersionVector};
 
@@ -43,7 +43,8 @@ fn one_device_alone_cannot_forge_an_update() {
     let packed = decode::<Sealed>(&forged).unwrap().packed;
     let altered = encode(&Sealed { packed, ..decode(&genuine).unwrap() });
     let (segment, whole) = first_segment(&bed, TOWN[0]);
-    let vouched: Sealed = decode(&segment.vouch(&whole, &bed.devices[TOWN[0]].enrolment, None).unwrap()).unwrap();
+    let vouched: Sealed =
+        decode(&segment.vouch(&whole, &bed.devices[TOWN[0]].enrolment, None, Form::Vouched).unwrap()).unwrap();
     let mut updates = unpack(&vouched.packed).unwrap();
     updates[0].changes.pop();
     let offered = encode(&Sealed { packed: floodline_record::pack_adaptive(&updates), ..vouched });

@@ -51,7 +51,7 @@ pub(super) struct Origin {
 impl Origin {
     pub fn of(sealed: &Sealed) -> Option<Self> {
         match &sealed.form {
-            Form::Whole | Form::Vouched(_) => None,
+            Form::Whole | Form::Endorsed(_) | Form::Vouched(_) => None,
             Form::Core(vouchers) => Some(Self { vouchers: vouchers.devices.into(), cut: vec![sealed.span] }),
             Form::Edition(imprint) => Some(Self { vouchers: vec![imprint.witness], cut: imprint.cut.clone() }),
         }
