@@ -3,7 +3,7 @@
 use super::*;
 use crate::gossip::state::Topic;
 use crate::log::{Form, Sealed, Segment, annex_of};
-use crate::storage::rows::{decode, encode};
+use crate::storage::rows::decode;
 
 /// The local truck takes about 60 KB of summaries from the camp. Returns the last of them.
 fn load_truck(bed: &mut Testbed) -> RecordId {

@@ -73,7 +73,11 @@ fn a_hub_cannot_have_a_write_shown_abroad_before_its_past() {
     let entry = Entry::sign(&hub.secret, Chain::default(), position.end(), VersionVector::default(), handed);
     let (_, whole) = Segment::seal_next(&[entry]);
     let segment = Segment::reopen(&whole).unwrap();
-    let core = segment.countersign(&segment.vouch(&whole, hub, None).unwrap(), &bed.devices[TRUNK[0]].enrolment);
+    let core = segment.countersign(
+        &segment.vouch(&whole, hub, None, Form::Vouched).unwrap(),
+        &bed.devices[TRUNK[0]].enrolment,
+        &bed.devices[TRUNK[0]].membership,
+    );
     let drive = [Freight::of_segment(position, core.unwrap())];
     bed.take_drive(TOWN[1], &drive, Source::Trusted);
     assert!(!has(&bed, TOWN[1], edit));
@@ -139,7 +143,11 @@ fn hide_behind_another_history(bed: &mut Testbed) -> RecordId {
     let entry = Entry::sign(&hub.secret, Chain::default(), position.end(), VersionVector::default(), handed);
     let (_, whole) = Segment::seal_next(&[entry]);
     let segment = Segment::reopen(&whole).unwrap();
-    let core = segment.countersign(&segment.vouch(&whole, hub, None).unwrap(), &bed.devices[TRUNK[1]].enrolment);
+    let core = segment.countersign(
+        &segment.vouch(&whole, hub, None, Form::Vouched).unwrap(),
+        &bed.devices[TRUNK[1]].enrolment,
+        &bed.devices[TRUNK[1]].membership,
+    );
     bed.take_drive(TOWN[1], &[Freight::of_segment(position, core.unwrap())], Source::Trusted);
     hidden
 }
