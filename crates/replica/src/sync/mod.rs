@@ -7,6 +7,7 @@ mod annexes;
 mod blocked;
 mod bodies;
 mod carrying;
+mod deltas;
 pub(crate) mod drive_rounds;
 pub(crate) mod drives;
 pub(crate) mod false_bundles;
@@ -55,7 +56,7 @@ use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, SyncMessage, Urgency};
 use crate::link::{Links, Shared};
 use crate::log::write_proofs::{Need, Pasts};
-use crate::log::{Base, Handed, Log, Opening};
+use crate::log::{Base, DeltaReceiver, DeltaSender, Handed, Log, Opening};
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::sync::transit::{Elsewhere, Relaying, Transit};
 use crate::thin::neighbours;
@@ -141,8 +142,8 @@ pub(crate) struct Exchange {
     awaits_vector: bool,
     /// While this device follows the peer's log.
     following: Option<Following>,
-    /// How many deltas from the peer this device could not restore.
-    failed_deltas: u8,
+    delta_sender: DeltaSender,
+    delta_receiver: DeltaReceiver,
     /// This device stopped following, for lack of this much room.
     paused: Option<u64>,
     /// The peer's versions of notices, once it has joined.
@@ -402,10 +403,12 @@ impl Replica {
         let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
         let overdue = bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS;
         let is_rationed = bond == Bond::Far && self.districts.is_divided() && self.links[&id].affiliation.is_some();
+        let is_via_headquarters = self.links.peer(id).is_some_and(|peer| self.districts.is_via_headquarters(peer));
+        let model_bytes = self.exchanges.model_bytes_for(self.me.role, bond, bond == Bond::Thin || is_via_headquarters);
         let exchange = Exchange {
             bond,
             class: self.links.class(id),
-            is_via_headquarters: self.links.peer(id).is_some_and(|peer| self.districts.is_via_headquarters(peer)),
+            is_via_headquarters,
             is_thrifty: false,
             has_new_asks: false,
             wants_everything: false,
@@ -420,7 +423,8 @@ impl Replica {
             feeding: None,
             awaits_vector: false,
             following: None,
-            failed_deltas: 0,
+            delta_sender: DeltaSender::default(),
+            delta_receiver: DeltaReceiver::new(model_bytes),
             paused: None,
             their_notices: None,
             notices_due: BTreeSet::new(),
@@ -816,7 +820,8 @@ impl Replica {
             self.transit.review_custody(&Elsewhere::new(self.me.device, &self.membership, &self.gossip, logged));
             let allowance = self.budget().for_transit().total;
             if let Some(mut request) = self.transit.request(source, &self.log, allowance, self.cx.now) {
-                request.partial = self.partials.segments(Load::Relayed);
+                let partial = self.partials.segments(Load::Relayed).into_iter();
+                request.partial = partial.map(|(span, prefix)| (span, prefix.length)).collect();
                 self.exchanges.entry(id).and_modify(|exchange| exchange.has_asked_to_relay = true);
                 self.send(id, SyncMessage::Relay(request));
             }

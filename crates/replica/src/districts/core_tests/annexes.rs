@@ -5,13 +5,13 @@ use crate::gossip::state::Topic;
 use crate::log::{Form, Sealed, Segment, annex_of};
 use crate::storage::rows::decode;
 
-/// The local truck takes about 60 KB of summaries from the camp. Returns the last of them.
+/// The local truck takes about 20 KB of summaries from the camp. Returns the last of them.
 fn load_truck(bed: &mut Testbed) -> RecordId {
     let fields = |n: usize| {
         let short = (0..40).map(|f| (format!("f{f}"), noise(40 * n + f, 40)));
         json!(serde_json::Map::from_iter(short.chain([("text".into(), noise(n, 300))])))
     };
-    let last = (0..60).map(|n| bed.create(CAMP, fields(n))).max().unwrap();
+    let last = (0..15).map(|n| bed.create(CAMP, fields(n))).max().unwrap();
     bed.meet(LOCAL_TRUCK, CAMP);
     last
 }
@@ -20,10 +20,14 @@ fn first_stored(bed: &Testbed, device: usize) -> Vec<u8> {
     bed.devices[device].cx.disk.get(Table::Segments, &0_u64.to_be_bytes()).unwrap()
 }
 
-/// The contact is cut as soon as the summaries are through.
+/// The shelter gets the core that the truck makes of its segment, and no annex.
 fn bring_cores(bed: &mut Testbed, shelter: usize, last: RecordId) {
-    bed.meet_until(LOCAL_TRUCK, shelter, |devices| devices[shelter].log.heads().has(last));
-    assert!(cores(bed, shelter).iter().all(|&is_core| is_core));
+    let (whole, truck) = (first_stored(bed, LOCAL_TRUCK), &bed.devices[LOCAL_TRUCK]);
+    let segment = Segment::reopen(&whole).unwrap();
+    let core = segment.countersign(&whole, &truck.enrolment, &truck.membership).unwrap();
+    bed.take_drive(shelter, &[crate::Freight::of_segment(segment.span, core)], Source::Trusted);
+    assert!(has(bed, shelter, last));
+    assert_eq!(cores(bed, shelter), [true]);
 }
 
 #[test]
@@ -32,9 +36,10 @@ fn a_later_peer_completes_the_cores_without_sending_their_summaries_again() {
     let last = load_truck(&mut bed);
     bring_cores(&mut bed, TOWN[0], last);
     bed.restart(TOWN[0], false);
+    bed.wait(Millis::minutes(1));
     let summaries = |bed: &Testbed| bed.devices[TOWN[0]].tally.contact.summaries;
     let before = summaries(&bed);
-    bed.meet(CAMP, TOWN[0]);
+    bed.meet(LOCAL_TRUCK, TOWN[0]);
     assert!((1..2000).contains(&(summaries(&bed) - before)), "the annexes took {}", summaries(&bed) - before);
     assert_eq!(first_stored(&bed, TOWN[0]), first_stored(&bed, LOCAL_TRUCK));
     assert!(bed.devices[TOWN[0]].body_store.has_body(&*bed.devices[TOWN[0]].cx.disk, last));
