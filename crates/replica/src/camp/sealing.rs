@@ -83,6 +83,7 @@ impl Replica {
     pub(crate) fn seal_for_parked_vehicles(&mut self) {
         let mut visitors = self.exchanges.keys().filter_map(|id| self.links.get(id)?.peer.as_ref());
         if self.districts.is_divided()
+            && !self.districts.is_headquarters()
             && visitors.any(|peer| peer.bond == Bond::Far && peer.role.is_vehicle())
             && self.cx.disk.bytes(Table::Loose) > 0
         {

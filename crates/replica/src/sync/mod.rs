@@ -705,7 +705,11 @@ impl Replica {
                 self.sheltered.find(&self.gossip, &self.membership, &self.log);
                 let elsewhere = Elsewhere::new(holder, &self.membership, &self.gossip, &nothing);
                 let reached = |it: crate::custody::holdings::BodyRange| {
-                    elsewhere.reached(it, self.me.device, self.sheltered.has(it.span))
+                    elsewhere.reached(
+                        it,
+                        self.me.device,
+                        self.sheltered.has_segment(&self.gossip, &self.membership, it.span),
+                    )
                 };
                 let progress = crate::custody::copies::Progress::of(&*self.cx.disk, &self.log, writes, reached);
                 self.send_packed(id, SyncMessage::SecondCopyProgress(progress));

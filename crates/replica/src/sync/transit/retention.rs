@@ -93,10 +93,10 @@ impl<'a> Elsewhere<'a> {
 
     /// For a segment that this device has not pledged.
     pub fn release_summaries(&self, span: Span) -> Option<Release<Span>> {
-        self.release(span, self.summary_holders(span))
+        self.release(span, self.segment_holders(span))
     }
 
-    /// How far a write in the log of `reporter` has got. `is_sheltered` says that three shelters have its summary.
+    /// How far a write in the log of `reporter` has got. `is_sheltered` says that three shelters have its segment.
     pub fn reached(&self, write: BodyRange, reporter: DeviceId, is_sheltered: bool) -> Reached {
         let others = Holders::new(self.membership, self.gossip.holders(write).filter(|&holder| holder != self.me));
         if others.is_custodied() {
@@ -121,7 +121,7 @@ impl<'a> Elsewhere<'a> {
                 let district = |device| self.membership.first_district(device);
                 !self.membership.is_divided() || (is_shelter && district(device) == district(span.stream.0.device))
             };
-            return Retention::of(self.release(key, self.summary_holders(span).chain(met().filter(has_it_whole))));
+            return Retention::of(self.release(key, self.segment_holders(span).chain(met().filter(has_it_whole))));
         };
         let known = || met().chain([self.membership.signer_of(span.stream)]).chain(vouchers.iter().copied());
         let by_receipts = || {
@@ -136,9 +136,18 @@ impl<'a> Elsewhere<'a> {
         self.gossip.holders(body_range).chain(self.anchored(move |anchor| anchor.held.covers(body_range)))
     }
 
+    /// Those that have the summaries in any form. A receipt for a position also speaks for the summaries before it.
     fn summary_holders(&self, span: Span) -> impl Iterator<Item = DeviceId> {
-        // A receipt for a position also speaks for the summaries before it.
-        let rest = BodyRange::both(Span { first: span.last, last: u32::MAX, ..span });
+        self.pledgers_up_to(span, u32::MAX)
+    }
+
+    /// Those that have them with their writers' signatures. In a divided fleet, what comes before a receipt may be cores.
+    fn segment_holders(&self, span: Span) -> impl Iterator<Item = DeviceId> {
+        self.pledgers_up_to(span, if self.membership.is_divided() { span.last } else { u32::MAX })
+    }
+
+    fn pledgers_up_to(&self, span: Span, last: u32) -> impl Iterator<Item = DeviceId> {
+        let rest = BodyRange::both(Span { first: span.last, last, ..span });
         let pledgers = self.gossip.holdings().iter().filter(move |(_, held)| rest.iter().any(|&it| held.touches(it)));
         let anchored = self.anchored(move |anchor| anchor.vector.has(span) && !self.membership.is_divided());
         pledgers.map(|(&device, _)| device).chain(anchored)
