@@ -68,7 +68,7 @@ pub fn endorser_of(stored: &[u8], district: Option<DistrictId>) -> Option<Device
     (first.district == district).then_some(first.device)
 }
 
-fn without_digest(update: &Update) -> Update {
+pub(super) fn without_digest(update: &Update) -> Update {
     Update { body: update.body.and(Some(Digest::OMITTED)), ..update.clone() }
 }
 

@@ -33,6 +33,7 @@ use std::sync::Arc;
 
 use floodline_context::Checks;
 use floodline_context::fault::Fault;
+use floodline_context::meter::{Meter, Work};
 use floodline_context::rows::{Rows, encode, number_in};
 use floodline_context::trailing::Trailing;
 use floodline_context::version::{HighWaterMarks, Position, Span, Stream, VersionVector};
@@ -51,7 +52,7 @@ pub use self::cores::{Voucher, endorser_of, may_vouch};
 pub use self::cuts::Cuts;
 pub use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future, keep_latest_dates};
 use self::dates::{Written, date_of, next_date};
-pub use self::deltas::{Coded, DeltaReceiver, DeltaSender};
+pub use self::deltas::{Coded, DeltaTerms, Deltas, KeptModels};
 pub use self::entry::{Chain, Entry, Handed, PreviousHash, Proof, StreamProof, Write};
 pub use self::floor::{Base, BaseTrailer};
 pub use self::form::Form;
@@ -191,6 +192,7 @@ pub struct Log {
     pub handheld: Option<DeviceId>,
     /// Another replica in the process may have opened the same segment.
     pub checks: Checks,
+    pub meter: Meter,
     /// Records that have had an update which may or may not have been a repeat, since `take_doubted`.
     doubted: BTreeSet<RecordId>,
     /// Records to which an edit came before the create.
@@ -536,6 +538,7 @@ impl Log {
         if opened.as_ref().is_none_or(|(opened, _)| *opened != offset) {
             let bytes = disk.get(Table::Segments, &key)?;
             let segment = Segment::recall(&bytes, &self.checks).or_else(|| Segment::reopen(&bytes).map(Arc::new))?;
+            self.meter.add(Work::Decoding, segment.updates.len());
             *opened = Some((offset, segment));
         }
         opened.as_ref().map(|(_, segment)| segment.clone())

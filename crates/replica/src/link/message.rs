@@ -25,7 +25,7 @@ use crate::districts::{Affiliation, Routes};
 use crate::encounters::Gossip;
 use crate::gossip::state::{Notice, Versions};
 use crate::index::Match;
-use crate::log::{Base, BaseTrailer, Entry, Handed, Omitted};
+use crate::log::{Base, BaseTrailer, DeltaTerms, Entry, Handed, Omitted};
 use crate::log::{forks, write_proofs};
 use crate::member::{Edits, Tail};
 use crate::membership::own_revocation::Proof;
@@ -298,8 +298,7 @@ pub(crate) struct Follow {
     pub cores: Vec<Span>,
     /// My vector counts segments that I did not keep.
     pub log_holes: bool,
-    /// The kilobytes that I will give the model of your deltas. Zero if I take none.
-    pub model_kb: u16,
+    pub deltas: DeltaTerms,
 }
 
 /// Something sent in pieces, which any later contact can finish.
@@ -315,7 +314,7 @@ pub(crate) enum Load {
     Relayed(Span),
     /// A batch of bodies that are sent ahead to waiting camps, by its number on this link.
     Pushed(u32),
-    /// A segment that is coded against those before it on the link. It alone cannot be finished by a later contact.
+    /// A segment that is coded against those that the peer was sent before it. No other carrier can finish it.
     Delta(Span),
     /// The texts of one bundle that belong to another district's records.
     Addendum(crate::bodies::addenda::Address),

@@ -294,7 +294,7 @@ impl Replica {
             again,
             cores: annexes::wanted(&self.log, &self.districts, &self.stays),
             log_holes: self.log_holes.has_any(),
-            model_kb: (exchange.delta_receiver.model_bytes() >> 10) as u16,
+            deltas: exchange.deltas.terms(),
         }
     }
 
@@ -353,8 +353,7 @@ impl Replica {
         if exchange.ration.is_in_force() && !self.membership.has_few_shelters() {
             exchange.annexes.weigh_backlog(&self.log, &sent);
         }
-        exchange.delta_sender.model_bytes =
-            exchange.delta_receiver.model_bytes().min(usize::from(follow.model_kb) << 10);
+        exchange.deltas.take_terms(&follow.deltas);
         if exchange.bond == Bond::Camp && exchange.feeding.is_none() {
             // While it was not following, it declined bodies for want of their summaries.
             exchange.loading.start_afresh();

@@ -73,6 +73,6 @@ impl Voucher<'_> {
             return Ok(segment);
         }
         *bytes = segment.countersign(bytes, self.enrolment, self.membership).ok_or(Fault::Forged)?;
-        Segment::verify(bytes, self.membership)
+        segment.verify_own_core(bytes, self.membership)
     }
 }

@@ -85,3 +85,22 @@ fn contacts_that_are_too_short_for_one_delta_still_add_up() {
     }
     assert!(contacts > 1 && bed.devices[1].tally.contact.duplicates == 0);
 }
+
+#[test]
+fn a_pair_whose_contact_was_full_goes_on_with_its_model_until_one_restarts() {
+    let mut bed = Testbed::new(&[Shelter, Truck]);
+    (0..12).for_each(|n| _ = write(&mut bed, 0, 1000 * n));
+    bed.meet_until(1, 0, |devices| devices[1].log.vector().total() >= 2);
+    assert!(bed.devices[1].log.vector().total() < 12, "the contact was not full");
+    bed.meet(1, 0);
+    let costs = [false, true].map(|restarts| {
+        let record = write(&mut bed, 0, 0);
+        if restarts {
+            bed.restart(1, false);
+        }
+        let cost = cost_of_meeting(&mut bed, 1, 0);
+        assert!(bed.devices[1].log.heads().has(record));
+        cost
+    });
+    assert!(costs[0] < 1500 && costs[1] > 4000, "{costs:?}");
+}
