@@ -31,7 +31,7 @@ The planted bugs for cores in `scripts/planted-bugs` apply to the source, but ha
 | option | why not |
 | --- | --- |
 | Cores in twin streams, so that a vector says which form a log has | Device numbers use all 32 bits, so no name is free for a twin. Every comparison of vectors would also have to know of twins |
-| The first vehicle vouches, and cores go first at home too | It adds 128 bytes to every segment at home, and needs a feed of the missing parts. Not built, though it is the next gain on full passes |
+| The first vehicle vouches, and cores go first at home too | It adds 128 bytes to every segment at home, and needs a feed of the missing parts. [A variant was built later](cores-first.md) |
 | The hub's signature in each core, so that two cores prove a fork | 64 bytes more, and it proves nothing unless both histories end a segment at one position. Vouchers attest the chain, and a shelter's notice has the stream copied |
 | The second voucher checks the writers' signed past against its own log | A device that only relays has no such log. The core carries what its needs do not plainly imply, which averaged one entry |
 | A model for deltas for each form | A stream comes partly whole and partly as cores, with different vouchers. The model learns only what they share, and whole segments in a divided fleet pay 12 bytes for each run |
