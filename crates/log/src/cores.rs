@@ -68,7 +68,8 @@ pub fn endorser_of(stored: &[u8], district: Option<DistrictId>) -> Option<Device
     (first.district == district).then_some(first.device)
 }
 
-pub(super) fn without_digest(update: &Update) -> Update {
+/// An update as a core has it.
+pub fn without_digest(update: &Update) -> Update {
     Update { body: update.body.and(Some(Digest::OMITTED)), ..update.clone() }
 }
 

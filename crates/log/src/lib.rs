@@ -48,7 +48,7 @@ pub use self::advice::needing_advice;
 pub use self::annex::annex_of;
 pub use self::checkpoints::Checkpoints;
 use self::cores::Vouchers;
-pub use self::cores::{Voucher, endorser_of, may_vouch};
+pub use self::cores::{Voucher, endorser_of, may_vouch, without_digest};
 pub use self::cuts::Cuts;
 pub use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future, keep_latest_dates};
 use self::dates::{Written, date_of, next_date};

@@ -1,6 +1,7 @@
 //! Whole replicas making, carrying and admitting cores.
 
 mod annexes;
+mod flags;
 mod theft;
 
 use floodline_disk::Table;

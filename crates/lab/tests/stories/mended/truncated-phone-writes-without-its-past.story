@@ -1,5 +1,4 @@
-# fails: Broken (Dependencies)
-# A truncation erases what a phone had shown, so its next write does not depend on that.
+# A truncation takes an edit that a phone's hub has placed. The phone's next write once did not depend on that edit.
 camp c0 s0
 camp c0 h0
 camp c0 h1
