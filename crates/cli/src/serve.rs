@@ -15,7 +15,7 @@ use tracing::Level;
 use crate::drive::DeskDrives;
 use crate::logging::{Flusher, Log};
 
-const MAX_OPEN_FILES: u64 = 8192;
+const MAX_OPEN_FILES: u64 = 32_768;
 
 #[derive(Args)]
 pub struct Serve {
@@ -50,7 +50,7 @@ impl Serve {
         #[cfg(all(target_os = "linux", target_env = "gnu"))]
         crate::allocator::choose_for(folder.role()?);
         let _flusher = self.start_logging()?;
-        // A hub has a socket for each device of its camp, and the usual allowance would leave little for anything else.
+        // A hub has a socket for each device of its camp, and a headquarters up to 16,384. The usual allowance would leave little for anything else.
         let _ = rlimit::increase_nofile_limit(MAX_OPEN_FILES);
         let mut setup = Setup::new(folder.clone())?;
         setup.config.api = self.api.unwrap_or(setup.config.api);

@@ -39,6 +39,7 @@ pub use changes::{Change, Changes};
 pub use config::{Config, ThinLink};
 pub use desk_backup::DeskBackup;
 pub use desk_rows::DeskRows;
+pub use field::Caller;
 pub use floodline_replica::{
     Annulment, Bookmark, BoxId, Consignment, Enrolled, Freight, Loaded, Readers, Ruled, Source, Undone, Unloaded,
     WIRE_VERSION, unload_in_rounds,

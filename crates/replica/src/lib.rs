@@ -223,6 +223,8 @@ pub struct Replica {
     handovers: Handovers,
     partials: Partials,
     batch: Batch,
+    hints: headquarters::Hints,
+    rounds: headquarters::Rounds,
     dialling: headquarters::Dialling,
     transit: sync::transit::Transit,
     memory_relay: MemoryRelay,
@@ -332,6 +334,8 @@ impl Replica {
             memory_relay: MemoryRelay::default(),
             unbundled: Unbundled::default(),
             batch: Batch::default(),
+            hints: Default::default(),
+            rounds: Default::default(),
             starved_contacts: 0,
             tally: Tally::default(),
             enrolment,
@@ -550,7 +554,7 @@ impl Replica {
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
             self.scoping.note_gained(&mut self.cx, around, self.body_store.take_gained());
             if !self.is_read_only {
-                self.stays.advance(&mut self.cx, around, &self.links, &mut self.exchanges);
+                self.stays.advance(&mut self.cx, around);
                 let latest_seq = self.outbox.write_cursor.written.highest(self.me.device);
                 if let Some(doubts) = self.time.revise(self.membership.clock_doubts(self.me.device), latest_seq) {
                     self.publish(gossip::state::Topic::Clock, &doubts);

@@ -69,3 +69,46 @@ fn a_headquarters_needs_no_district_and_mistakes_change_nothing() {
     let addresses = Vec::from_iter(map.headquarters().iter().flat_map(|(_, addresses)| addresses));
     assert!(map.is_divided() && addresses == ["standby.invalid:7351"], "{map:?}");
 }
+
+/// Each camp is a namespace behind a router of its own, which translates addresses and ports. Both camps have one private
+/// address, to which the headquarters has no route.
+#[cfg(target_os = "linux")]
+const BEHIND_NAT: &str = r#"mount -t tmpfs nat /run; ip address add 192.0.2.1/32 dev lo; n=0
+    for camp in north south; do
+        n=$((n + 1)); ip netns add $camp; ip netns add $camp-router
+        ip link add $camp up type veth peer name wan netns $camp-router; ip address add 198.51.$n.1/24 dev $camp
+        nsenter --net=/run/netns/$camp-router sh -ec "
+            ip link add lan up type veth peer name wlan0 netns $camp; ip address add 10.0.0.1/24 dev lan
+            ip link set wan up; ip address add 198.51.$n.2/24 dev wan; ip route add default via 198.51.$n.1
+            echo 1 > /proc/sys/net/ipv4/ip_forward
+            nft 'add table nat; add chain nat out { type nat hook postrouting priority 100; }
+                add rule nat out oifname wan masquerade fully-random'"
+        nsenter --net=/run/netns/$camp sh -ec "
+            ip link set lo up; ip link set wlan0 up; ip address add 10.0.0.2/24 dev wlan0; ip route add default via 10.0.0.1"
+    done"#;
+
+/// In a fleet of 40 shelters the routine seals are half an hour apart, so only the searches can bring these sightings.
+#[cfg(target_os = "linux")]
+#[test]
+fn two_busy_shelters_behind_nat_find_and_open_each_others_sightings() {
+    if !crate::site::in_own_network(BEHIND_NAT) {
+        return;
+    }
+    let others = Vec::from_iter((0..38).map(|n| format!("desk-{n},shelter,Camp {n}")));
+    let camps = ["north,shelter,North", "south,shelter,South"];
+    let mut site = Site::with(&Vec::from_iter(camps.into_iter().chain(others.iter().map(String::as_str))));
+    site.run("", "enrol base --headquarters 192.0.2.1:7351");
+    listen_at(&mut site, "base", "192.0.2.1:7351");
+    site.apart = vec!["north", "south"];
+    ["north", "south"].into_iter().for_each(|camp| listen_at(&mut site, camp, "0.0.0.0:7351"));
+    let names = ["Grace Achebe", "Ana Ruiz", "Moses Okello", "Tomas Lindqvist", "Priya Nair", "Chen Wei"];
+    for (name, [here, there]) in names.into_iter().zip([["north", "south"], ["south", "north"]].into_iter().cycle()) {
+        site.write(there, "sighting 'Luis Vega'");
+        let began = std::time::Instant::now();
+        let record = site.write(here, &format!("sighting '{name}' --text '{}'", "Seen at the bridge. ".repeat(20)));
+        until("it has crossed", || site.finds(there, name));
+        let found = began.elapsed();
+        site.shows(there, &format!("fetch {record} --wait 90"), &["at the bridge"]);
+        println!("{there} found {name} after {found:.1?}, and opened it after {:.1?}", began.elapsed());
+    }
+}

@@ -13,6 +13,8 @@ use tempfile::TempDir;
 pub struct Site {
     folder: TempDir,
     running: BTreeMap<String, Child>,
+    /// The devices that run in the network namespace of their own name.
+    pub apart: Vec<&'static str>,
 }
 
 pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
@@ -31,7 +33,7 @@ pub fn radio() -> u16 {
 impl Site {
     /// `devices` are rows of name, role, camp and perhaps capacity. None is in range of any other.
     pub fn with(devices: &[&str]) -> Self {
-        let site = Self { folder: tempfile::tempdir().unwrap(), running: BTreeMap::new() };
+        let site = Self { folder: tempfile::tempdir().unwrap(), running: BTreeMap::new(), apart: Vec::new() };
         fs::write(site.path("devices.csv"), format!("name,role,camp,capacity\n{}", devices.join("\n"))).unwrap();
         site.run("", "fleet create Valley");
         site.run("", "enrol --csv devices.csv");
@@ -58,7 +60,9 @@ impl Site {
     }
 
     pub fn command(&self, device: &str, line: &str) -> Command {
-        let mut command = Command::new(program());
+        let is_apart = self.apart.contains(&device);
+        let mut command = Command::new(if is_apart { "nsenter".into() } else { program() });
+        command.args(is_apart.then(|| [format!("--net=/run/netns/{device}"), program()]).into_iter().flatten());
         command.args(shlex::split(line).unwrap()).current_dir(self.folder.path()).env_clear();
         command.env("HOME", self.folder.path()).env("FLOODLINE_DATA", format!("devices/{device}"));
         command

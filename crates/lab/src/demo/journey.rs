@@ -5,7 +5,7 @@ use floodline_fleet::Role;
 
 use super::living::{Living, id};
 use super::scene::{Followed, Hold, Sighting};
-use crate::LabError;
+use crate::{LabError, Time};
 
 const NOTE: &str = "Came down from the upper farms by boat this morning, with her two grandchildren. All three are \
     well, and staying in the school hall. She asks that someone tell her son.";
@@ -28,6 +28,7 @@ impl Living {
                 self.say(format!("A responder logs {name}, alive at {place}, on {writer}. It is saved on that disk."));
                 self.follow(Sighting { record: written.record, name, writer });
                 self.read_soon(self.valley.now(), |other| other.camp == camp);
+                self.read_soon(self.valley.now() + Time::minutes(1), |other| other.is_headquarters);
             }
             _ => self.say(format!("{writer} refused that sighting.")),
         }
@@ -54,6 +55,16 @@ impl Living {
         let is_writer = name == followed.sighting.writer;
         match (self.members[member].role, holds) {
             _ if holds <= held || is_writer => {}
+            _ if self.members[member].is_headquarters => {
+                let what = if holds == Hold::Whole { "The whole record" } else { "Its summary" };
+                self.say(format!(
+                    "{what} goes up a link to the headquarters, which passes news on to every linked camp."
+                ));
+                let linked = self.linked.clone();
+                self.read_soon(self.valley.now(), |other| {
+                    other.camp.as_ref().is_some_and(|camp| linked.contains(camp))
+                });
+            }
             (Role::Handheld, Hold::Whole) => {
                 self.say(format!("{name} keeps a whole copy, so that losing a phone loses nothing."))
             }

@@ -24,6 +24,10 @@ const TICK: Duration = Duration::from_millis(10);
 const READ_A_DISK_EVERY: Duration = Duration::from_millis(400);
 /// Long enough for a camp to choose its hub, or to share out what a pass has brought.
 const SETTLE: Time = Time::minutes(1);
+const HEADQUARTERS: &str = "headquarters";
+/// The camp in which the first sighting is logged, by its order along the river.
+const WRITERS_CAMP: usize = 2;
+const LINK_BITS_PER_S: f64 = 100_000.0;
 const MAX_SPEED: f64 = 10_000.0;
 const MAX_LINES: usize = 60;
 const MAX_SIGHTINGS: usize = 25;
@@ -35,6 +39,7 @@ pub struct Living {
     pub followed: Option<Followed>,
     pub camps: Vec<String>,
     districts: Vec<String>,
+    pub linked: Vec<String>,
     drivers: Vec<Driver>,
     ferrying: Ferrying,
     /// The valley's time zero, in seconds since 1970.
@@ -77,8 +82,18 @@ impl Living {
         if options.districts {
             divide(&recipe, &mut scenario);
         }
+        let mut linked = Vec::new();
+        if options.headquarters {
+            scenario.headquarters.insert(scenario.devices.len());
+            scenario.devices.push(DeviceSpec::usual(HEADQUARTERS, Role::Shelter, Some("Base".into())));
+            linked.extend([WRITERS_CAMP, recipe.camps - 1].map(|camp| recipe.camp(camp)));
+        }
         let mut valley = Valley::new(&scenario, host, settings)?;
         valley.run_until(SETTLE)?;
+        for camp in &linked {
+            let (start, end, a, b) = (SETTLE, Time::hours(24 * 365), camp.clone(), HEADQUARTERS.into());
+            valley.add_contact(Contact { start, end, a, b, bits_per_s: LINK_BITS_PER_S })?;
+        }
 
         let members = scenario.devices.into_iter().enumerate().map(|(index, spec)| member(host, index, spec));
         let members: Vec<Member> = members.collect::<Result<_, _>>()?;
@@ -89,6 +104,7 @@ impl Living {
             followed: None,
             camps: (0..recipe.camps).map(|camp| recipe.camp(camp)).collect(),
             districts: scenario.camps.into_iter().filter_map(|camp| camp.district).collect(),
+            linked,
             drivers,
             ferrying: Ferrying::default(),
             began: scenario.heading.start.as_second(),
@@ -246,6 +262,7 @@ impl Living {
             speed: self.speed,
             camps: self.camps.clone(),
             districts: self.districts.clone(),
+            linked: self.linked.clone(),
             devices: self.members.clone(),
             vehicles: self.drivers.iter().map(Driver::shown).collect(),
             followed: self.followed.clone(),
@@ -256,7 +273,7 @@ impl Living {
     }
 
     pub fn is_shelter(&self, member: usize) -> bool {
-        self.members[member].role == Role::Shelter
+        self.members[member].is_a_camps_shelter()
     }
 }
 
@@ -275,5 +292,17 @@ fn member(host: &Processes, index: usize, spec: DeviceSpec) -> Result<Member, La
     let url = format!("http://{}", address.ok_or("its device has not started").map_err(LabError::in_file(&path))?);
     let token = folder.token().map_err(LabError::in_file(&path))?;
     let (name, role, camp, desk) = (spec.device, spec.role, spec.camp, format!("{url}/"));
-    Ok(Member { name, role, camp, url, desk, token, folder: path, destroyed: false, holds: Hold::Nothing })
+    let is_headquarters = name == HEADQUARTERS;
+    Ok(Member {
+        is_headquarters,
+        name,
+        role,
+        camp,
+        url,
+        desk,
+        token,
+        folder: path,
+        destroyed: false,
+        holds: Hold::Nothing,
+    })
 }

@@ -28,13 +28,15 @@ pub struct Options {
     pub speed: f64,
     /// Whether the valley is two districts, which only the drone connects.
     pub districts: bool,
+    /// Whether there is a headquarters, to which the first writer's camp and the last camp stay linked.
+    pub headquarters: bool,
     /// Interrupting it stops the valley.
     pub progress: Arc<Progress>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { port: 7300, speed: 300.0, districts: false, progress: Arc::default() }
+        Self { port: 7300, speed: 300.0, districts: false, headquarters: false, progress: Arc::default() }
     }
 }
 
@@ -70,7 +72,7 @@ impl Demo {
     /// Where to look, and what to type.
     pub fn introduction(&self, program: &Path) -> String {
         let devices = self.scene().devices;
-        let far = devices.iter().rfind(|device| device.role == Role::Shelter).expect("the valley has shelters");
+        let far = devices.iter().rfind(|device| device.is_a_camps_shelter()).expect("the valley has shelters");
         let near = devices.iter().find(|device| device.role == Role::Handheld).expect("the valley has phones");
         let command = |device: &Member| format!("{} --data {}", program.display(), device.folder.display());
         [

@@ -18,6 +18,8 @@ pub struct Scene {
     pub camps: Vec<String>,
     /// Each camp's district, if the valley has several.
     pub districts: Vec<String>,
+    /// The camps that have a link to the headquarters, if there is one.
+    pub linked: Vec<String>,
     pub devices: Vec<Member>,
     pub vehicles: Vec<Vehicle>,
     pub followed: Option<Followed>,
@@ -39,9 +41,16 @@ pub struct Member {
     pub token: String,
     #[serde(skip)]
     pub folder: PathBuf,
+    pub is_headquarters: bool,
     pub destroyed: bool,
     /// Of the followed sighting, as read from its disk.
     pub holds: Hold,
+}
+
+impl Member {
+    pub fn is_a_camps_shelter(&self) -> bool {
+        self.role == Role::Shelter && !self.is_headquarters
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]

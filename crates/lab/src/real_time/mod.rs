@@ -3,6 +3,7 @@
 
 mod air;
 mod backlog;
+mod crowd;
 mod latency;
 mod network;
 mod pass;
@@ -12,6 +13,7 @@ mod uses;
 
 pub use air::Radio;
 pub use backlog::Backlog;
+pub use crowd::{Crowd, CrowdReport};
 pub use latency::{Latencies, Latency};
 pub use pass::{Pass, PassReport};
 pub use trial::{Trial, TrialReport};

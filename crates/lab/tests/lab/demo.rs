@@ -26,6 +26,24 @@ fn with_districts_its_sighting_crosses_the_border_as_a_core_and_is_opened_there(
 }
 
 #[test]
+fn with_a_headquarters_its_sighting_needs_no_vehicle_and_the_vehicles_need_no_headquarters() {
+    let host = Processes::new(&find_program().unwrap(), &std::env::temp_dir(), false).unwrap();
+    let options = Options { port: 0, speed: 1.0, headquarters: true, ..Options::default() };
+    let demo = Demo::start(host, options, |_| {}).unwrap();
+    let stop_vehicles = |stopped| {
+        demo.scene().vehicles.into_iter().for_each(|it| demo.control(Control::Stop { vehicle: it.name, stopped }))
+    };
+    stop_vehicles(true);
+    demo.control(Control::Speed { speed: 10_000.0 });
+    until("the linked shelter finds it", || demo.scene().followed.is_some_and(|it| it.found_at == ["quarry-laptop"]));
+    demo.control(Control::Destroy { device: "headquarters".into() });
+    stop_vehicles(false);
+    until("every shelter finds it", || demo.scene().followed.is_some_and(|it| it.found_at.len() == 4 && it.opened));
+    let story = demo.scene().story;
+    assert!(story.iter().any(|line| line.text.contains("up a link to the headquarters")), "{story:#?}");
+}
+
+#[test]
 fn its_sighting_outlives_the_writers_phone_and_a_persons_own_crosses_too() {
     let host = Processes::new(&find_program().unwrap(), &std::env::temp_dir(), false).unwrap();
     let demo = Demo::start(host, Options { port: 0, speed: 3000.0, ..Options::default() }, |_| {}).unwrap();

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use floodline_lab::real_time::{Pass, Radio};
+use floodline_lab::real_time::{Crowd, Pass, Radio};
 use floodline_lab::{Processes, Settings, find_program};
 
 #[test]
@@ -15,6 +15,15 @@ fn a_lossy_pass_carries_news_and_no_more_than_its_rate_allows() {
 #[test]
 fn a_camp_meets_a_truck_as_one_in_a_fleet_of_two_shelters() {
     check_a_lossy_pass(1);
+}
+
+/// An ordinary device takes 1,024 links. What they cost is for `floodline-lab crowd` to say.
+#[test]
+fn a_headquarters_gives_its_news_to_more_devices_than_a_hub_takes() {
+    let host = Processes::new(&find_program().unwrap(), &std::env::temp_dir(), false).unwrap();
+    let crowd = Crowd { devices: 1100, within: Duration::from_secs(5), records: 5, writers: 2 };
+    let report = crowd.measure(&host, &Settings { threads: 2, ..Settings::default() }, |_| {}).unwrap();
+    assert!(report.linked > 1024, "{report}");
 }
 
 /// How soon and how full are for `floodline-lab pass` to say: a busy computer must not fail this.

@@ -41,6 +41,7 @@ pub struct Discovery {
     recent_memberships: RecentMemberships,
     members_in_range: watch::Sender<BTreeSet<HubTag>>,
     silenced: broadcast::Sender<IpAddr>,
+    is_headquarters: bool,
     handle: Handle,
     next_complaint: Instant,
 }
@@ -81,6 +82,7 @@ impl Discovery {
             recent_memberships,
             members_in_range,
             silenced,
+            is_headquarters: handle.fleet().headquarters().contains(handle.claims().device),
             handle,
             next_complaint,
         }
@@ -142,7 +144,13 @@ impl Discovery {
     /// Returns whether it changes who is in range.
     fn hear_announcement(&mut self, announcement: Announcement, from: SocketAddr, is_broadcast: bool) -> bool {
         let (Announcement { sender, query, pace, beacon }, now) = (announcement, Instant::now());
-        let is_fixed = self.announcer.reachability.note_heard(from, now) || query == Query::FixedPeer;
+        let is_listed = self.announcer.reachability.note_heard(from, now);
+        if self.is_headquarters && query == Query::FixedPeer && !is_listed {
+            // The whole fleet asks, and a headquarters dials none of them, so it has no use for their beacons.
+            self.answer(from);
+            return false;
+        }
+        let is_fixed = is_listed || query == Query::FixedPeer;
         if !is_fixed
             && self.announcer.config.interfaces.is_empty()
             && !self.announcer.thin_networks.admit(sender, from, now)
@@ -181,9 +189,13 @@ impl Discovery {
             && self.earshot.device_count() <= MAX_ANSWERED_DEVICES
             && self.announcer.beacon.borrow().is_some();
         if greets || query == Query::FixedPeer || (is_probe && !is_broadcast) {
-            let _ = self.return_addresses.send(&self.announcer.socket, &self.announcer.announcement(Query::None), from);
+            self.answer(from);
         }
         is_news
+    }
+
+    fn answer(&self, to: SocketAddr) {
+        let _ = self.return_addresses.send(&self.announcer.socket, &self.announcer.announcement(Query::None), to);
     }
 
     fn hear(&mut self, datagram: &[u8], from: SocketAddr, is_broadcast: bool) -> bool {
@@ -193,7 +205,7 @@ impl Discovery {
         if let Some(asked) = self.announcer.seal.open_destination(datagram) {
             self.return_addresses.note(from, asked);
         }
-        if let Some(hub_tag) = self.announcer.seal.open_membership(datagram) {
+        if let Some(hub_tag) = self.announcer.seal.open_membership(datagram).filter(|_| !self.is_headquarters) {
             self.memberships.hear(hub_tag, Instant::now());
             self.recent_memberships.hear(hub_tag, Instant::now());
             self.report_memberships();

@@ -7,11 +7,13 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use floodline_replica::HubTag;
+use floodline_fleet::Fleet;
+use floodline_replica::{Address, Heard, HubTag};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::announcement::{Announcement, Pace, Query, Seal};
 use super::announcer::{Announcer, look_up};
 use super::reachability::FIXED_SILENCE;
 
@@ -21,6 +23,28 @@ const LOOK_EVERY: Duration = Duration::from_secs(4);
 const ASK_EVERY: Duration = Duration::from_secs(FIXED_SILENCE.as_secs() / 3);
 /// A name server's bytes are paid for too. A headquarters that has moved is found within this time.
 const LOOK_UP_EVERY: Duration = Duration::from_secs(300);
+
+/// The datagrams with which a device looks for a headquarters, for a host that has sockets of its own.
+#[derive(Clone, Copy)]
+pub struct Caller(Seal);
+
+impl Caller {
+    pub const LOOK_EVERY: Duration = LOOK_EVERY;
+    pub const ASK_EVERY: Duration = ASK_EVERY;
+
+    pub fn of(fleet: &Fleet) -> Self {
+        Self(Seal::of(fleet))
+    }
+
+    pub fn question(self, sender: Address, beacon: Vec<u8>) -> Vec<u8> {
+        self.0.close(&Announcement { sender, query: Query::FixedPeer, pace: Pace::Resting, beacon })
+    }
+
+    pub fn read_answer(self, datagram: &[u8]) -> Option<Heard> {
+        let Announcement { sender, beacon, .. } = self.0.open(datagram).ok()?;
+        (!beacon.is_empty()).then_some(Heard { address: sender, beacon, is_listed: true })
+    }
+}
 
 /// Keeps one task for each address in `listed`.
 pub async fn look_for(

@@ -39,6 +39,7 @@ pub use self::broadcast::Knocker;
 use self::cadence::{Cadence, TrafficMeter};
 use self::discovery::Discovery;
 use self::earshot::InRange;
+pub use self::headquarters::Caller;
 use self::link::Link;
 pub use self::lookahead::CHUNK;
 use self::ports::Ports;
@@ -105,6 +106,8 @@ pub struct Field {
     traffic: TrafficMeter,
     links: BTreeMap<Serial, (LinkId, Link)>,
     serials: HashMap<LinkId, Serial>,
+    /// The links that may have gained bytes to send, or room for them, since the last `transmit`.
+    ready: BTreeSet<Serial>,
     last_serial: Serial,
     /// Dials that could not even be started.
     stillborn: Vec<LinkId>,
@@ -172,6 +175,7 @@ impl Field {
             traffic: TrafficMeter::new(cadence),
             links: BTreeMap::new(),
             serials: HashMap::new(),
+            ready: BTreeSet::new(),
             last_serial: Serial::default(),
             stillborn: Vec::new(),
         })
@@ -187,6 +191,7 @@ impl Field {
         let link = Link::spawn(end, self.last_serial, self.reporter.clone(), self.silenced.subscribe());
         self.links.insert(self.last_serial, (id, link));
         self.serials.insert(id, self.last_serial);
+        self.ready.insert(self.last_serial);
     }
 
     fn close(&mut self, id: LinkId) {
@@ -208,7 +213,10 @@ impl Field {
                         self.traffic.count(bytes.len());
                         self.unread.push(serial, Arrival::Bytes(bytes));
                     }
-                    link::Report::Room(room) => link.room = room,
+                    link::Report::Room(room) => {
+                        link.room = room;
+                        self.ready.insert(serial);
+                    }
                     link::Report::Closed => self.unread.push(serial, Arrival::Closed),
                 }
             }
@@ -327,6 +335,7 @@ impl Surroundings for Field {
             Action::Sendable(id) => {
                 if let Some((_, link)) = self.serials.get(&id).and_then(|serial| self.links.get_mut(serial)) {
                     link.has_bytes = true;
+                    self.ready.insert(self.serials[&id]);
                 }
             }
             Action::Close(id) => self.close(id),
@@ -336,7 +345,11 @@ impl Surroundings for Field {
     }
 
     fn transmit(&mut self, replica: &mut Replica) -> Result<(), DiskError> {
-        for (id, link) in self.links.values_mut().filter(|(_, link)| link.has_bytes && link.room > 0) {
+        while let Some(serial) = self.ready.pop_first() {
+            let Some((id, link)) = self.links.get_mut(&serial).filter(|(_, link)| link.has_bytes && link.room > 0)
+            else {
+                continue;
+            };
             let mut chunk = Vec::new();
             while link.has_bytes && chunk.len() < link.room / 2 {
                 let bytes = replica.transmit(*id, link.room - chunk.len())?;

@@ -43,7 +43,8 @@ impl Ports {
 
 fn pair(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
     let socket = bind(address, Type::STREAM, allow_quick_restart)?;
-    socket.listen(256)?;
+    // A headquarters may be dialled by thousands in one second. The system may allow fewer.
+    socket.listen(4096)?;
     let listener = TcpListener::from_std(socket.into())?;
     let own = udp(listener.local_addr()?, false)?;
     Ok((listener, own))

@@ -117,6 +117,11 @@ impl Replica {
     }
 
     fn linked_hubs(&self) -> Vec<DeviceId> {
+        if self.districts.is_headquarters() {
+            // Each camp's hub lists it. Its own list would change with every link, and thousands of devices would hear that.
+            let others = self.membership.headquarters().iter().map(|(device, _)| device);
+            return others.filter(|&other| self.links.with(other).next().is_some()).take(MAX_LINKED).collect();
+        }
         let is_vehicle = |device| self.membership.get(device).is_some_and(|claims| claims.role.is_vehicle());
         // The members of a hub that has hung do not notice while they are idle, unless a vehicle's beacon leaves it out.
         let is_answering = |id| !(self.me.role.is_vehicle() && self.links.is_silent(self.cx.now, id, PONG_WITHIN));
@@ -273,6 +278,9 @@ impl Replica {
             self.cx.timers.set(Timer::Duty, until);
         }
 
+        if self.better_hubs().is_empty() {
+            return;
+        }
         // In a crowd, a dial that is slow or has failed says more about the radio than about the hub.
         let is_trial = |link: &&Link| link.is_joining() && link.certified.is_none();
         if self

@@ -23,8 +23,8 @@ use crate::{Millis, Replica};
 const MAX_LOOSE_BYTES: u64 = 2 << 20;
 /// While a contact lasts, what is written meanwhile is sealed this often: at first, and once it proves to be a stay.
 const RESEAL: (Millis, Millis) = (Millis::seconds(12), Millis::seconds(60));
-/// And this often for marks of "do not disclose".
-const RESEAL_FOR_A_MARK: Millis = Millis::seconds(1);
+/// And this often for marks of "do not disclose", and for news that a search is waiting for.
+pub(crate) const URGENT_SEAL: Millis = Millis::seconds(1);
 /// And this soon, while the camp has to rely on a keeper that takes segments only.
 pub(crate) const LEAN_SEAL: Millis = Millis(500);
 
@@ -55,7 +55,7 @@ impl Replica {
         let far = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far && !exchange.is_paced());
         if let Some(opened) = far.filter_map(|(id, _)| self.links.get(id)).map(|link| link.opened).max() {
             let pause = if self.cx.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 };
-            self.cx.timers.set(Timer::Seal, self.last_seal + if is_urgent { RESEAL_FOR_A_MARK } else { pause });
+            self.cx.timers.set(Timer::Seal, self.last_seal + if is_urgent { URGENT_SEAL } else { pause });
         }
         if let Some(interval) = self.exchanges.paced_seal_interval(&self.membership) {
             let due = if is_urgent { self.cx.now } else { self.batch.next_seal(interval) };

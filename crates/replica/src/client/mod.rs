@@ -186,6 +186,12 @@ impl Replica {
             if !is_local && self.cx.now < deadline && (doubt || self.cx.now < first_word) {
                 return self.cx.timers.set(Timer::Requests, if doubt { deadline } else { first_word });
             }
+            if let Request::Search(search) = &pending.request
+                && let Some(until) = self.hints.hurry_name(&mut self.cx, &self.log, &mut self.links, &search.name)
+                && self.cx.now < deadline
+            {
+                return self.cx.timers.set(Timer::Requests, until.min(deadline));
+            }
             let answer = query.filter(|_| !behind).map(|query| self.answer(&query));
             return self.respond(number, answer.unwrap_or_default());
         }

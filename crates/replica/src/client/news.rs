@@ -3,7 +3,7 @@
 //! No device knows where it is, so a hub that has left its camp can make that camp's news look fresh. The hub is therefore
 //! always named: "the last word from north-desk is 3 hours old" is true wherever that laptop has gone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::CampNews;
 use floodline_fleet::{CampId, DistrictId};
@@ -104,7 +104,13 @@ impl<'a> News<'a> {
     }
 
     fn of_camps(&self, is_listed: impl Fn(CampId) -> bool) -> Vec<CampNews> {
-        let camps = self.membership.camps().into_iter().filter(|&camp| is_listed(camp));
+        // A headquarters' camp is only its address, unless somebody has written there.
+        let bases = self.membership.headquarters().iter().filter_map(|(device, _)| self.membership.camp_of(device));
+        let mut unused = BTreeSet::from_iter(bases);
+        for camp in self.ages().into_iter().filter_map(|(hub, _)| self.membership.camp_served_by(hub)) {
+            unused.remove(&camp);
+        }
+        let camps = self.membership.camps().into_iter().filter(|&camp| is_listed(camp) && !unused.contains(&camp));
         self.dated(camps.map(|camp| (camp, silent(self.membership.camp_name(camp)))).collect(), |hub| {
             self.membership.camp_served_by(hub)
         })

@@ -215,7 +215,8 @@ impl Districts {
 
     pub fn review_scoping_soon(&self, cx: &mut Context) {
         if self.is_divided() || self.me.role == Role::Shelter {
-            cx.timers.set(Timer::Scoping, cx.now);
+            // The review looks at every link, and each new link calls for one.
+            cx.timers.set(Timer::Scoping, cx.now + Millis::seconds(self.is_headquarters().into()));
         }
     }
 

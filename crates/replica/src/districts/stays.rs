@@ -10,15 +10,15 @@ use serde::{Deserialize, Serialize};
 
 use super::homes::Homes;
 use super::{Districts, Surroundings};
-use crate::Millis;
 use crate::context::Context;
-use crate::link::Peer;
 use crate::link::message::Bond;
+use crate::link::{Links, Peer};
 use crate::log::Offset;
 use crate::storage::rows::Rows;
 use crate::sync::Exchanges;
 use crate::timers::Timer;
 use crate::version::Span;
+use crate::{LinkId, Millis};
 
 const KEY: &[u8] = b"arrivals";
 /// The greatest age that is told apart from greater ones.
@@ -59,14 +59,8 @@ impl Stays {
         }
     }
 
-    /// Follows the device's district, and keeps each exchange's scope up to date. It is called in every poll.
-    pub fn advance(
-        &mut self,
-        cx: &mut Context,
-        Surroundings { log, districts, .. }: Surroundings,
-        links: &crate::link::Links,
-        exchanges: &mut Exchanges,
-    ) {
+    /// Follows the device's district. It is called in every poll.
+    pub fn advance(&mut self, cx: &mut Context, Surroundings { log, districts, .. }: Surroundings) {
         if !districts.is_divided() {
             return;
         }
@@ -76,7 +70,11 @@ impl Stays {
             cx.timers.set(Timer::Seal, cx.now);
         }
         self.mark(&mut *cx.disk, log.end(), cx.now);
-        for id in Vec::from_iter(exchanges.keys().copied()) {
+    }
+
+    /// Brings an exchange's scope up to date.
+    pub fn set_scope(&self, districts: &Districts, links: &Links, exchanges: &mut Exchanges, id: LinkId) {
+        if districts.is_divided() {
             exchanges.set_scope(id, self.scope(districts, links.peer(id)));
         }
     }

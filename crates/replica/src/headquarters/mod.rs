@@ -4,30 +4,40 @@
 //! two hubs. `districts` makes it a member of each peer's district, and `Membership::lasting_site` keeps *lasting*
 //! independent of it. See docs/headquarters.md.
 
+mod hints;
 mod meter;
+mod rounds;
 #[cfg(test)]
 mod tests;
 
 use floodline_disk::Disk;
 use floodline_record::DeviceId;
 
+pub(crate) use self::hints::{Hint, Hints, HintsSent};
 use self::meter::Meter;
+pub(crate) use self::rounds::Rounds;
 use crate::camp::discovery::Hearing;
 use crate::camp::election;
 use crate::context::Context;
 use crate::link::{Link, Links};
 use crate::membership::Membership;
 use crate::sync::Exchanges;
+use crate::thin::SealPace;
 use crate::{Action, LinkId, Millis};
 
 /// Each seal adds a segment that vehicles then carry to every shelter. So the pause between seals is this much for each
 /// shelter that could seal, times each that the segment must reach.
 const SEAL_PAUSE_PER_PAIR: Millis = Millis::seconds(2);
 const LONGEST_SEAL_PAUSE: Millis = Millis::minutes(30);
+/// It gives a small fleet a few seals in a row. A large one needs none, since a search hurries the news that it matches.
+const SEAL_CREDIT: Millis = Millis::seconds(54);
+/// A hub sends no hints if it is going to seal within this time.
+pub(crate) const HINT_UNLESS_SEALED_WITHIN: Millis = Millis::seconds(20);
 
-/// How often a hub that is linked to a headquarters may seal, once it has used up its burst.
-pub(crate) fn seal_every(membership: &Membership) -> Millis {
-    Millis(SEAL_PAUSE_PER_PAIR.0 * (membership.shelter_sites().len().max(3) as u64).pow(2)).min(LONGEST_SEAL_PAUSE)
+/// How often a hub that is linked to a headquarters seals, if no search hurries it.
+pub(crate) fn seal_pace(membership: &Membership) -> SealPace {
+    let pairs = (membership.shelter_sites().len().max(3) as u64).pow(2);
+    SealPace { interval: Millis(SEAL_PAUSE_PER_PAIR.0 * pairs).min(LONGEST_SEAL_PAUSE), credit: SEAL_CREDIT }
 }
 
 pub(crate) struct Dialling {

@@ -1,5 +1,6 @@
+use floodline_api::{Reply, Request, Search};
 use floodline_fleet::{Applicant, Authority, Role};
-use floodline_record::Timestamp;
+use floodline_record::{RecordId, Timestamp};
 use serde_json::json;
 
 use super::Dialling;
@@ -11,8 +12,13 @@ const SOUTH: usize = 1;
 const BASE: usize = 2;
 
 fn two_shelters_and_a_headquarters() -> Testbed {
+    shelters_and_a_headquarters(3, 3)
+}
+
+/// Only the first of those that are `enrolled` are `running`.
+fn shelters_and_a_headquarters(enrolled: u8, running: usize) -> Testbed {
     let mut key = Authority::found("valley", Timestamp(0), [255; 32]);
-    let mut enrolments = key.enrol((0..3).map(|n| Applicant {
+    let mut enrolments = key.enrol((0..enrolled).map(|n| Applicant {
         name: format!("desk-{n}"),
         role: Role::Shelter,
         camp: Some(format!("camp-{n}")),
@@ -20,6 +26,7 @@ fn two_shelters_and_a_headquarters() -> Testbed {
     }));
     key.list_headquarters(enrolments[BASE].certificate.claims.device, vec!["base:7351".into()], 0);
     key.bring_up_to_date(&mut enrolments);
+    enrolments.truncate(running);
     Testbed::of(enrolments)
 }
 
@@ -90,4 +97,86 @@ fn half_of_a_budget_is_kept_for_names_and_a_restart_does_not_renew_it() {
     bed.gather();
     bed.wait(Millis::minutes(1));
     assert!(is_linked(&bed) && bed.devices[NORTH].dialling.addresses == ["base:7351"]);
+}
+
+/// The first two shelters have just sealed, and have each written again. Their links are too new to take second copies of
+/// writes, which a headquarters would place itself.
+fn two_busy_shelters_of_a_large_fleet() -> Testbed {
+    let mut bed = shelters_and_a_headquarters(40, 3);
+    for camp in [NORTH, SOUTH] {
+        bed.create(camp, json!({"name": "Moses Okello"}));
+        bed.stay_linked(camp, BASE);
+    }
+    bed.wait(Millis::seconds(5));
+    [NORTH, SOUTH].into_iter().for_each(|camp| _ = bed.create(camp, json!({"name": "Moses Okello"})));
+    bed
+}
+
+fn finds(bed: &mut Testbed, device: usize, name: &str, record: RecordId) -> bool {
+    let search = Search { name: name.into(), limit: 10, ..Search::default() };
+    let Reply::Found(found) = bed.ask(device, Request::Search(search)) else { panic!("not a search") };
+    found.hits.iter().any(|hit| hit.record == record)
+}
+
+#[test]
+fn busy_camps_seal_only_for_a_search_that_matches_and_it_finds_at_the_first_try() {
+    let mut bed = two_busy_shelters_of_a_large_fleet();
+    let loose = |bed: &Testbed| [NORTH, SOUTH].map(|camp| bed.devices[camp].log.loose_spans().count());
+    let record = bed.create(NORTH, json!({"name": "Grace Achebe"}));
+    bed.wait(Millis::seconds(13));
+    assert!(!finds(&mut bed, SOUTH, "Tomas Lindqvist", record));
+    assert_eq!(loose(&bed), [2, 1]);
+    assert!(finds(&mut bed, SOUTH, "Grace Achebbe", record));
+    assert_eq!(loose(&bed), [0, 0]);
+
+    bed.create(SOUTH, json!({"name": "Moses Okello"}));
+    let edit = bed.edit(NORTH, record, json!({"set": {"status": "reunited"}})).update;
+    bed.wait(Millis::seconds(5));
+    assert!(finds(&mut bed, SOUTH, "Grace Achebe", record) && bed.devices[SOUTH].log.heads().has(edit));
+}
+
+#[test]
+fn a_search_finds_what_has_come_down_and_is_waiting_for_a_seal() {
+    let mut bed = two_busy_shelters_of_a_large_fleet();
+    let record = bed.create(NORTH, json!({"name": "Grace Achebe"}));
+    // As when a vehicle comes.
+    bed.devices[NORTH].seal_all();
+    bed.wait(Millis::seconds(5));
+    assert!(!bed.devices[SOUTH].log.heads().has(record));
+    assert!(finds(&mut bed, SOUTH, "Grace Achebe", record));
+}
+
+#[test]
+fn a_hint_whose_hub_has_gone_offline_shows_nothing_and_holds_up_one_search() {
+    let mut bed = two_busy_shelters_of_a_large_fleet();
+    let record = bed.create(NORTH, json!({"name": "Grace Achebe"}));
+    bed.wait(Millis::seconds(5));
+    bed.devices[NORTH].hang_up_all();
+    let start = bed.devices[SOUTH].cx.now;
+    assert!((0..5).all(|_| !finds(&mut bed, SOUTH, "Grace Achebe", record)));
+    assert!(bed.devices[SOUTH].cx.now - start < Millis::seconds(3));
+}
+
+#[test]
+fn news_and_texts_reach_links_that_a_crowded_headquarters_has_no_input_from() {
+    let mut bed = shelters_and_a_headquarters(40, 40);
+    (0..40).filter(|&camp| camp != BASE).for_each(|camp| bed.stay_linked(camp, BASE));
+    bed.wait(Millis::seconds(5));
+    let record = bed.create(NORTH, json!({"name": "Grace Achebe", "text": noise(1, 900)}));
+    bed.wait(Millis::seconds(20));
+    assert!(bed.devices.iter().all(|device| device.log.heads().has(record)));
+    assert!(bed.devices.iter().filter(|it| it.body_store.has_body(&*it.cx.disk, record)).count() > 3);
+}
+
+#[test]
+fn a_headquarters_is_listed_among_the_camps_only_once_somebody_has_written_there() {
+    let mut bed = two_shelters_and_a_headquarters();
+    let camps = |bed: &mut Testbed| {
+        let Reply::Status(status) = bed.ask(BASE, Request::Status) else { panic!("not a status") };
+        Vec::from_iter(status.news.into_iter().map(|news| news.camp))
+    };
+    assert_eq!(camps(&mut bed), ["camp-0", "camp-1"]);
+    bed.create(BASE, json!({"name": "Grace Achebe"}));
+    bed.wait(Millis::seconds(5));
+    assert_eq!(camps(&mut bed), ["camp-0", "camp-1", "camp-2"]);
 }

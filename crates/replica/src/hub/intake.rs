@@ -136,7 +136,13 @@ impl Replica {
         if !known {
             self.waiting.put(&mut *self.cx.disk, handed, None);
             self.hub.whole_copies.prune(|write| self.waiting.has_unplaced(write));
-            for to in self.hub.holders_of_waiting(&self.log, self.duty, &self.links, &self.exchanges) {
+            for to in self.hub.holders_of_waiting(
+                &self.log,
+                self.duty,
+                &self.links,
+                &self.exchanges,
+                self.districts.is_headquarters(),
+            ) {
                 if to != from {
                     self.exchanges.pass_waiting_to(&self.waiting, to, vec![id]);
                 }

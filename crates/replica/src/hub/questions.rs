@@ -101,6 +101,8 @@ impl Replica {
         match query {
             Query::Keep { record, .. } if !self.local().is_an_edit(*record) => self.hub.watch(id, *record)?,
             Query::Vouch(seen) if !seen.is_in(&self.log) => return Ok(()),
+            // A member's answers must stay in order, so this one does not wait. The member's next search has the news.
+            Query::Search(search) => _ = self.hints.hurry_name(&mut self.cx, &self.log, &mut self.links, &search.name),
             _ => {}
         }
         self.refresh(id);

@@ -417,13 +417,16 @@ impl Hub {
         duty: Duty,
         links: &Links,
         exchanges: &Exchanges,
+        is_headquarters: bool,
     ) -> BTreeSet<LinkId> {
-        let peers: Vec<_> = match self.is_short_of_keepers(log, duty, links, exchanges) {
+        // A headquarters meets every camp.
+        let peers: Vec<_> = match !is_headquarters && self.is_short_of_keepers(log, duty, links, exchanges) {
             true => exchanges.keys().copied().collect(),
             false => self.keepers.iter().copied().chain(links.upstream).collect(),
         };
-        let is_able =
-            |&link: &LinkId| exchanges.contains_key(&link) && self.has_room_at(link) && !exchanges.is_thin(link);
+        let is_able = |&link: &LinkId| {
+            exchanges.get(&link).is_some_and(|it| !it.is_thrifty) && self.has_room_at(link) && !exchanges.is_thin(link)
+        };
         peers.into_iter().filter(is_able).collect()
     }
 
@@ -449,7 +452,13 @@ impl Replica {
     /// Gives the waiting writes to each peer that should now hold them, and did not before. A hub has most of its
     /// members' already, so it is only told which they are.
     pub(crate) fn pass_on_waiting(&mut self) {
-        let holders = self.hub.holders_of_waiting(&self.log, self.duty, &self.links, &self.exchanges);
+        let holders = self.hub.holders_of_waiting(
+            &self.log,
+            self.duty,
+            &self.links,
+            &self.exchanges,
+            self.districts.is_headquarters(),
+        );
         let before = std::mem::replace(&mut self.hub.holding_waiting, holders);
         for to in self.hub.holding_waiting.difference(&before).copied().collect::<Vec<_>>() {
             let writes = Vec::from_iter(self.waiting.unplaced().map(|(id, _)| id));

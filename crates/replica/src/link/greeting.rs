@@ -78,12 +78,12 @@ impl Replica {
             self.links.turn_away(&mut self.cx, id, Proof::against(device, &self.membership, &self.gossip));
             return Ok(());
         }
-        let same = self.links.iter().filter(|(_, link)| link.certified == Some((device, role)));
-        if let Some((&oldest, _)) = same.rev().nth(MAX_LINKS_PER_PEER - 1) {
+        let same = self.links.with(device).filter(|(_, link)| link.certified == Some((device, role)));
+        let oldest = same.map(|(id, _)| id).rev().nth(MAX_LINKS_PER_PEER - 1);
+        if let Some(oldest) = oldest {
             self.drop_link(oldest, Fault::Overloaded);
         }
-        let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
-        link.certified = Some((device, role));
+        let Some(link) = self.links.certify(id, device, role) else { return Ok(()) };
         link.affiliation = introduction.affiliation;
         link.shared.keep_matching(introduction.fingerprints);
         match link.address.zip(link.bond) {
@@ -110,13 +110,13 @@ impl Replica {
         let is_via_headquarters = bond == Bond::Far && ends.any(|end| self.membership.is_headquarters(end));
         if is_via_headquarters {
             // The link may come and go every few seconds, and each seal is paid for in every pass of the fleet.
-            let interval = headquarters::seal_every(&self.membership);
-            if self.batch.next_seal(interval) > self.cx.now {
-                self.cx.timers.set(Timer::Seal, self.batch.next_seal(interval));
+            let pace = headquarters::seal_pace(&self.membership);
+            if self.batch.next_seal(pace) > self.cx.now {
+                self.cx.timers.set(Timer::Seal, self.batch.next_seal(pace));
                 self.publish_holdings();
             } else {
                 if self.log.loose_spans().next().is_some() {
-                    self.batch.note_seal(self.cx.now, interval);
+                    self.batch.note_seal(self.cx.now, pace);
                 }
                 self.prepare_for_contact(bond);
             }
@@ -158,7 +158,10 @@ impl Replica {
         let is_joining = link.is_joining();
         crate::repair::AloneSince::end(&mut *self.cx.disk);
         self.districts.meet(&mut self.cx, &self.membership, link);
-        self.districts.announce(&mut self.cx, &mut self.links);
+        // No encounter changes a headquarters' district, and it has too many links to look through at each.
+        if !self.districts.is_headquarters() {
+            self.districts.announce(&mut self.cx, &mut self.links);
+        }
         match shared.membership.take() {
             Some(membership) => self.compare_memberships(id, membership),
             None => {
@@ -177,13 +180,14 @@ impl Replica {
     /// direct links, the one that the higher-numbered hub dialled is kept.
     fn drop_second_way(&mut self, id: LinkId) {
         let Some(link) = self.links.get(&id) else { return };
-        let same = self.links.iter().filter(|(_, it)| it.greeted && it.is_far() && it.certified == link.certified);
+        let same = link.certified.into_iter().flat_map(|(peer, _)| self.links.with(peer));
+        let same = same.filter(|(_, it)| it.greeted && it.is_far() && it.certified == link.certified);
         let is_second_dialler = link
             .certified
             .is_some_and(|(peer, role)| self.me.device < peer && !role.is_vehicle() && !self.me.role.is_vehicle());
         let is_spare =
             |link: &Link| (link.is_relayed(), is_second_dialler && !link.is_relayed() && link.address.is_some());
-        let mut same: Vec<_> = same.map(|(&id, link)| (is_spare(link), id)).collect();
+        let mut same: Vec<_> = same.map(|(id, link)| (is_spare(link), id)).collect();
         same.sort();
         for ((is_relayed, is_own_dial), id) in same.into_iter().skip(1) {
             if is_relayed || is_own_dial {

@@ -202,8 +202,10 @@ pub(crate) enum SyncMessage {
     /// Carry on from here. All below it is safe elsewhere, but for these holes.
     Base(Box<Base>, Vec<Span>, Trailing<Box<BaseTrailer>>),
     Entry(Box<Entry>),
-    /// The hub has sealed up to here, and its keepers should make the same segments.
+    /// The hub has sealed up to here, and its keepers should make the same segments. To or from a headquarters: a search has
+    /// matched your hints at these positions, so seal them now.
     Sealed(VersionVector),
+    /// It lacks its body only if it was asked for in `Lacking`, and nobody has brought it whole.
     Waiting(Box<Handed>),
     /// My hub cannot place these writes. Place them, or keep them until you can.
     Stuck(Vec<Handed>),
@@ -218,8 +220,8 @@ pub(crate) enum SyncMessage {
     Blocked(Vec<UpdateId>),
     /// Of those, send me these whole.
     Lacking(Vec<UpdateId>),
-    /// One of those, whose body I do not have, and which nobody has brought whole.
-    Bare(Box<Handed>),
+    /// These names are in news that is waiting for a seal.
+    Hints(Vec<crate::headquarters::Hint>),
     /// I keep second copies of these writes.
     SecondCopies(Vec<UpdateId>),
     /// How far those have got.

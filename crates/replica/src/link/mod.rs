@@ -52,6 +52,8 @@ pub(crate) const THIN_ADDRESS: Address = Address(u64::MAX - 1);
 const MAX_LINKS: usize = 1024;
 /// Links that have not yet proved who they are. The oldest makes way for a newer one.
 const MAX_UNPROVEN: usize = 300;
+/// A headquarters takes this many times as many of both.
+const HEADQUARTERS_TAKES: usize = 16;
 /// A link that has not finished its handshake by then is dropped, so that a silent caller holds nothing.
 const GREETING_TIME: Millis = Millis::seconds(20);
 /// A peer that has proved who it is, and been asked for its log, has longer: a whole pass, however slow the link.
@@ -232,9 +234,10 @@ impl Replica {
         self.links.sendable.extend(dial.map(|_| id));
         self.cx.timers.set(Timer::Greeting(id), self.cx.now + GREETING_TIME);
 
-        let unproven = || self.links.iter().filter(|(_, link)| link.address.is_none() && link.certified.is_none());
-        if (self.links.len() > MAX_LINKS || unproven().count() > MAX_UNPROVEN)
-            && let Some((&oldest, _)) = unproven().next()
+        self.links.unproven.extend(dial.is_none().then_some(id));
+        let times = if self.districts.is_headquarters() { HEADQUARTERS_TAKES } else { 1 };
+        if (self.links.len() > times * MAX_LINKS || self.links.unproven.len() > times * MAX_UNPROVEN)
+            && let Some(&oldest) = self.links.unproven.first()
         {
             self.drop_link(oldest, Fault::Overloaded);
         }
@@ -254,6 +257,11 @@ impl Replica {
     pub(crate) fn fill(&mut self, id: LinkId, room: usize) -> Vec<u8> {
         if let Some(bytes) = self.tunnels.pipe_from_hub(id, room) {
             return bytes;
+        }
+        if self.districts.is_headquarters() {
+            // The last poll may have passed over this exchange.
+            self.stays.set_scope(&self.districts, &self.links, &mut self.exchanges, id);
+            self.rounds.stir(self.cx.now, id);
         }
         let mut out = Vec::new();
         while out.len() < room && self.links.contains_key(&id) {
@@ -314,6 +322,7 @@ impl Replica {
     /// fill an inbox of their own. Returns whether anything is left.
     pub(crate) fn read_inbox(&mut self, inbox: &mut Inbox) -> Result<bool, Fault> {
         let (id, others) = (inbox.link, self.inboxes.len());
+        self.rounds.stir(self.cx.now, id);
         self.verify_some(id).or_else(|fault| self.exchanges.skip_item(id, fault))?;
         while !self.exchanges.is_verifying(id) && self.inboxes.len() == others {
             match inbox.events.next().filter(|_| self.links.contains_key(&id)) {
@@ -480,7 +489,7 @@ impl Replica {
         self.cx.timers.cancel(Timer::Greeting(id));
         self.cx.timers.cancel(Timer::Unanswered(id));
         self.cx.timers.cancel(Timer::Paced(id));
-        let Some(link) = self.links.remove(&id) else { return };
+        let Some(link) = self.links.forget(id) else { return };
         if let Some(pacer) = &link.pacer {
             self.links.debts.note_closed(pacer);
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Deref, DerefMut};
 
 use floodline_fleet::Role;
+use floodline_record::DeviceId;
 
 use super::{Link, Peer};
 use crate::link::message::{Bond, Message};
@@ -13,6 +14,10 @@ use crate::{Address, LinkClass, LinkId, Millis};
 #[derive(Default)]
 pub(crate) struct Links {
     pub(super) open: BTreeMap<LinkId, Link>,
+    /// The links that others dialled, and whose peers have yet to prove who they are.
+    pub(super) unproven: BTreeSet<LinkId>,
+    /// The links whose peers have.
+    by_peer: BTreeSet<(DeviceId, LinkId)>,
     /// How many links and pipes there have been in this run.
     count: u64,
     /// The link to this device's hub, which is [`LOCAL`](super::LOCAL) while it serves itself.
@@ -45,6 +50,30 @@ impl Links {
         Self { last_handed: now, ..Self::default() }
     }
 
+    /// The peer on a link has proved who it is.
+    pub(super) fn certify(&mut self, id: LinkId, device: DeviceId, role: Role) -> Option<&mut Link> {
+        let link = self.open.get_mut(&id)?;
+        link.certified = Some((device, role));
+        self.unproven.remove(&id);
+        self.by_peer.insert((device, id));
+        Some(link)
+    }
+
+    pub(super) fn forget(&mut self, id: LinkId) -> Option<Link> {
+        let link = self.open.remove(&id)?;
+        self.unproven.remove(&id);
+        if let Some((device, _)) = link.certified {
+            self.by_peer.remove(&(device, id));
+        }
+        Some(link)
+    }
+
+    /// The links on which this device has proved itself, oldest first.
+    pub fn with(&self, device: DeviceId) -> impl DoubleEndedIterator<Item = (LinkId, &Link)> {
+        let ids = self.by_peer.range((device, LinkId(0))..=(device, LinkId(u64::MAX)));
+        ids.filter_map(|&(_, id)| Some((id, self.get(&id)?)))
+    }
+
     /// When a peer will have left a ping unanswered for this long, if one is unanswered now.
     pub fn silent_from(&self, id: LinkId, span: Millis) -> Option<Millis> {
         Some(self.get(&id)?.pinged? + span)
@@ -70,7 +99,7 @@ impl Links {
     }
 
     /// Nothing while this device is its own hub.
-    pub fn hub_device(&self) -> Option<floodline_record::DeviceId> {
+    pub fn hub_device(&self) -> Option<DeviceId> {
         Some(self.peer(self.upstream?)?.device)
     }
 

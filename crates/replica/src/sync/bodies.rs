@@ -309,7 +309,8 @@ impl Exchanges {
 
     /// The loads that are on their way here.
     fn coming(&self, now: Millis, links: &Links) -> impl Iterator<Item = Load> {
-        let live = self.iter().filter(move |&(&link, _)| links.is_heard_lately(now, link));
+        let live =
+            self.iter().filter(move |&(&link, it)| !it.loading.expected.is_empty() && links.is_heard_lately(now, link));
         live.flat_map(|(_, exchange)| exchange.loading.expected.keys().copied())
     }
 
@@ -490,8 +491,14 @@ impl Replica {
         }
         let in_camp = exchange.bond == Bond::Camp;
         let may_put_off = exchange.loading.invited.is_none_or(|then| self.cx.now - then >= PUT_OFF_EVERY);
-        let coming: BTreeSet<_> = self.exchanges.coming(self.cx.now, &self.links).collect();
-        let mut promised: u64 = self.exchanges.values().map(|exchange| exchange.loading.expected_bytes()).sum();
+        // Every link's first offer is answered, and most of the thousands at a headquarters are empty.
+        let (coming, mut promised): (BTreeSet<_>, u64) = match &exchange.loading.their_offer {
+            Some((offers, _)) if offers.is_empty() => Default::default(),
+            _ => (
+                self.exchanges.coming(self.cx.now, &self.links).collect(),
+                self.exchanges.values().map(|exchange| exchange.loading.expected_bytes()).sum(),
+            ),
+        };
 
         let must_defer = self.exchanges.must_defer(self.cx.now, &self.links, self.me.role, id);
 

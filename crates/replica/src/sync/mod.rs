@@ -48,6 +48,7 @@ use crate::camp::election;
 use crate::custody::copies::Copying;
 use crate::districts::Scope;
 use crate::gossip::state::{NoticeKey, Topic, Versions};
+use crate::headquarters::{self, HINT_UNLESS_SEALED_WITHIN, HintsSent};
 use crate::hub::{Waiting, signer};
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, SyncMessage, Urgency};
@@ -111,7 +112,8 @@ pub(crate) struct Exchange {
     /// If the link is thin.
     class: Option<LinkClass>,
     /// One of its ends is a headquarters.
-    is_via_headquarters: bool,
+    pub is_via_headquarters: bool,
+    hints_sent: HintsSent,
     /// The rest of the day's budget is kept for summaries and answers, so no bundle crosses.
     pub is_thrifty: bool,
     /// An ask has crossed a thin link, where it may have waited behind an offer that was declined for want of it.
@@ -402,6 +404,7 @@ impl Replica {
             bond,
             class: self.links.class(id),
             is_via_headquarters: self.links.peer(id).is_some_and(|peer| self.districts.is_via_headquarters(peer)),
+            hints_sent: HintsSent::default(),
             is_thrifty: false,
             has_new_asks: false,
             wants_everything: false,
@@ -651,7 +654,15 @@ impl Replica {
             SyncMessage::Base(base, holes, rest) => self.take_base(id, Base::with_trailer((*base, rest)), &holes)?,
             SyncMessage::Entry(mut entry) => self.take_entry(id, &mut entry)?,
             SyncMessage::Sealed(through) if self.links.upstream == Some(id) => self.seal(&through),
-            SyncMessage::Sealed(_) => return Err(Fault::OutOfTurn),
+            SyncMessage::Sealed(through) if exchange.is_via_headquarters => {
+                self.rounds.favour(self.cx.now, id);
+                self.hints.hurry_positions(&mut self.cx, &mut self.links, &through)
+            }
+            SyncMessage::Hints(hints) if exchange.is_via_headquarters => self.hints.take(&self.log, id, hints),
+            // The sender may have a map that lists a headquarters which this device's does not.
+            SyncMessage::Sealed(_) | SyncMessage::Hints(_) if exchange.bond == Bond::Far => {}
+            SyncMessage::Sealed(_) | SyncMessage::Hints(_) => return Err(Fault::OutOfTurn),
+            SyncMessage::Waiting(handed) if handed.write.lacks_its_body() => self.place_bare(*handed)?,
             SyncMessage::Waiting(handed) => {
                 let keeping = exchange.answer_repeats(std::slice::from_ref(&*handed), &self.waiting);
                 keeping.into_iter().for_each(|keeping| self.send(id, keeping));
@@ -688,7 +699,6 @@ impl Replica {
                 blocked::answer_blocked(&mut self.cx, &self.log, &self.waiting, &mut self.links, id, writes)
             }
             SyncMessage::Lacking(writes) => exchange.unblocking.take_want(writes),
-            SyncMessage::Bare(handed) => self.place_bare(*handed)?,
             // A log with holes has read summaries that it did not keep, and that may be nowhere safe.
             SyncMessage::SecondCopies(_) if self.log_holes.has_any() => {}
             SyncMessage::SecondCopies(writes) => {
@@ -829,11 +839,26 @@ impl Replica {
 
     /// Moves every exchange on, after whatever has happened.
     pub(crate) fn advance_exchanges(&mut self) {
-        while let Some(id) = self.exchanges.next_turn(&mut self.cx, &mut self.links) {
+        while self.me.role.is_vehicle()
+            && let Some(id) = self.exchanges.next_turn(&mut self.cx, &mut self.links)
+        {
             self.join_exchange(id);
         }
-        for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
+        self.hints.review(&mut self.cx, &self.log);
+        for id in self.rounds.take_due(&mut self.cx, self.districts.is_headquarters(), &self.exchanges) {
+            self.stays.set_scope(&self.districts, &self.links, &mut self.exchanges, id);
             self.confirm(id);
+            if let Some(exchange) = self.exchanges.get_mut(&id).filter(|it| it.is_via_headquarters && it.joined) {
+                let next_seal = self.batch.next_seal(headquarters::seal_pace(&self.membership));
+                if next_seal - self.cx.now > HINT_UNLESS_SEALED_WITHIN {
+                    self.hints.take_loose(&*self.cx.disk, &self.log);
+                }
+                while let Some(hints) =
+                    self.hints.next_for(id, &mut exchange.hints_sent, self.districts.is_headquarters())
+                {
+                    self.links.send(&mut self.cx, id, Message::from(hints).packed());
+                }
+            }
             if self.exchanges[&id].is_catching_up && self.exchanges.has_caught_up_with(&self.log, id) {
                 self.exchanges.entry(id).and_modify(|exchange| exchange.is_catching_up = false);
                 self.settle_past(id);
@@ -1064,9 +1089,7 @@ impl Replica {
             return Some(Message::from(SyncMessage::Stuck(batch)).packed());
         }
         let handed = Box::new(exchange.has_leftovers_due().then(|| self.next_blocked(id))??);
-        Some(
-            if handed.write.lacks_its_body() { SyncMessage::Bare(handed) } else { SyncMessage::Waiting(handed) }.into(),
-        )
+        Some(SyncMessage::Waiting(handed).into())
     }
 
     fn due_notice(&mut self, id: LinkId) -> Option<NoticeKey> {

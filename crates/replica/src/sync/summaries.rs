@@ -603,9 +603,13 @@ impl Replica {
             // A mark protects its person from when it arrives, and only the index can tell whom it covers.
             if may_wait
                 && !self.waits_after_repair()
+                && !self.hints.is_in_a_hurry(self.cx.now, &self.log)
                 && !segment.updates.iter().any(|update| self.log.index().bears_on_marks(update))
             {
                 self.cx.timers.set(Timer::Seal, self.batch.next_seal(interval));
+                if self.exchanges[&id].is_via_headquarters {
+                    self.hints.take_names(&*self.cx.disk, &self.log, id, segment);
+                }
                 return Ok(self.batch.add(&self.log, *span, needs, bytes));
             }
             self.seal_all();

@@ -8,7 +8,8 @@ use std::ops::{Deref, DerefMut};
 use super::Exchange;
 use crate::link::message::Bond;
 use crate::membership::Membership;
-use crate::{LinkId, Millis, headquarters};
+use crate::thin::SealPace;
+use crate::{LinkId, headquarters};
 
 #[derive(Default)]
 pub(crate) struct Exchanges(BTreeMap<LinkId, Exchange>);
@@ -41,9 +42,10 @@ impl Exchanges {
     }
 
     /// How often this device may seal for the sake of its paced links, if it has any. The slowest of them decides.
-    pub fn paced_seal_interval(&self, membership: &Membership) -> Option<Millis> {
+    pub fn paced_seal_interval(&self, membership: &Membership) -> Option<SealPace> {
         let thin = self.values().filter_map(|it| it.class).map(|it| it.seal_every(membership.shelter_sites().len()));
         thin.max()
-            .or_else(|| self.values().any(|it| it.is_via_headquarters).then(|| headquarters::seal_every(membership)))
+            .map(SealPace::with_burst)
+            .or_else(|| self.values().any(|it| it.is_via_headquarters).then(|| headquarters::seal_pace(membership)))
     }
 }

@@ -14,6 +14,20 @@ const BURST_SEALS: u64 = 4;
 /// Bounds the memory that the batch takes, and the time that adding it to the log does.
 const MAX_BYTES: usize = 1 << 20;
 
+/// How often a hub seals for the sake of a link that stays up.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SealPace {
+    pub interval: Millis,
+    /// How far its seals may run ahead of one for each interval.
+    pub credit: Millis,
+}
+
+impl SealPace {
+    pub fn with_burst(interval: Millis) -> Self {
+        Self { interval, credit: Millis(interval.0 * (BURST_SEALS - 1)) }
+    }
+}
+
 struct Arrived {
     span: Span,
     needs: VersionVector,
@@ -55,12 +69,12 @@ impl Batch {
         self.segments.drain(..).map(|it| it.bytes).collect()
     }
 
-    pub fn note_seal(&mut self, now: Millis, interval: Millis) {
-        self.seals_paid_at = (self.seals_paid_at.max(now) + interval).min(now + Millis(interval.0 * BURST_SEALS));
+    pub fn note_seal(&mut self, now: Millis, pace: SealPace) {
+        self.seals_paid_at = self.seals_paid_at.clamp(now, now + pace.credit) + pace.interval;
     }
 
     /// The earliest time for the next seal.
-    pub fn next_seal(&self, interval: Millis) -> Millis {
-        if self.bytes > MAX_BYTES { Millis(0) } else { self.seals_paid_at - Millis(interval.0 * (BURST_SEALS - 1)) }
+    pub fn next_seal(&self, pace: SealPace) -> Millis {
+        if self.bytes > MAX_BYTES { Millis(0) } else { self.seals_paid_at - pace.credit }
     }
 }

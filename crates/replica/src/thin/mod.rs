@@ -16,7 +16,7 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::batch::Batch;
+pub(crate) use self::batch::{Batch, SealPace};
 pub(crate) use self::pacer::{Debts, Pacer};
 use crate::Millis;
 

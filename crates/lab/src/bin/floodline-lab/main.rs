@@ -50,6 +50,9 @@ enum Command {
         /// Divide the valley into two districts, between which news travels as cores.
         #[arg(long)]
         districts: bool,
+        /// Add a headquarters, to which two camps have a link.
+        #[arg(long)]
+        headquarters: bool,
         /// Do not open a browser.
         #[arg(long)]
         no_open: bool,
@@ -124,6 +127,9 @@ enum Command {
     Device(passing::Device),
     /// Simulate months of daily restarts and busy records, and see whether what devices keep levels off.
     Age(ageing::Arguments),
+    /// Have thousands of devices dial one real headquarters, and measure it.
+    #[cfg(target_os = "linux")]
+    Crowd(passing::Dialling),
     /// Give one real shelter and one real handheld the news of a whole province, and measure them each day.
     Intake(intake::Arguments),
     /// Ask camps that have no laptop for names of every age, and send out a search for those that they lack.
@@ -232,9 +238,11 @@ fn run(command: Command) -> Result<ExitCode, LabError> {
         Command::Story { file, .. } => return checking::story(&file, &Simulator).map(judged),
         Command::Field(field) => return field.run().map(ExitCode::from),
 
-        Command::Demo { port, speed, districts, no_open, site } => {
-            demonstrate(site, demo::Options { port, speed, districts, ..demo::Options::default() }, !no_open)?
-        }
+        Command::Demo { port, speed, districts, headquarters, no_open, site } => demonstrate(
+            site,
+            demo::Options { port, speed, districts, headquarters, ..demo::Options::default() },
+            !no_open,
+        )?,
         Command::Run { play: arguments, site } => play(arguments, Default::default(), &site.processes()?)?,
         Command::Sim { play: arguments, simulation } => play(arguments, simulation, &Simulator)?,
         Command::Merge { parts, out } => {
@@ -250,6 +258,8 @@ fn run(command: Command) -> Result<ExitCode, LabError> {
         Command::Pass(arguments) => passing::measure(arguments)?,
         #[cfg(target_os = "linux")]
         Command::Device(arguments) => passing::try_device(arguments)?,
+        #[cfg(target_os = "linux")]
+        Command::Crowd(arguments) => passing::dial(arguments)?,
         Command::Plan(arguments) => planning::plan(arguments)?,
         Command::Intake(arguments) => intake::measure(arguments)?,
         Command::Age(arguments) => ageing::age(arguments)?,

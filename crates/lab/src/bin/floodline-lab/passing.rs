@@ -1,10 +1,10 @@
-//! `floodline-lab pass` and `floodline-lab device`: the measurements in real time.
+//! `floodline-lab pass`, `device` and `crowd`: the measurements in real time.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, value_parser};
-use floodline_lab::real_time::{Backlog, Pass, Radio, Trial};
+use floodline_lab::real_time::{Backlog, Crowd, Pass, Radio, Trial};
 use floodline_lab::scenario::RADIO_BITS_PER_S;
 use floodline_lab::{LabError, Scenario, Settings, Time};
 
@@ -102,5 +102,38 @@ pub fn try_device(arguments: Device) -> Result<(), LabError> {
         let trial = Trial { backlog: &backlog, with_laptop, radio, span: Duration::from_secs(arguments.seconds) };
         println!("{}", trial.run(&host, &settings.progress, |line| eprintln!("{line}"))?);
     }
+    Ok(())
+}
+
+#[derive(Args)]
+pub struct Dialling {
+    /// How many dial, each by a link of its own. One in 14 is a camp's shelter, and the rest are lone phones.
+    #[arg(long, default_value_t = 1000, value_parser = value_parser!(u16).range(1..=16_000))]
+    devices: u16,
+    /// They find a way out at even intervals within this time.
+    #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(0..=600))]
+    seconds: u64,
+    /// The sightings that the headquarters has already, and that every device must download.
+    #[arg(long, default_value_t = 100)]
+    records: u16,
+    /// How many of the devices bring a sighting, which every other must get.
+    #[arg(long, default_value_t = 10)]
+    writers: u16,
+    #[command(flatten)]
+    threads: Threads,
+    #[command(flatten)]
+    site: Site,
+}
+
+pub fn dial(arguments: Dialling) -> Result<(), LabError> {
+    let (host, settings) = (arguments.site.processes()?, arguments.threads.settings());
+    stop_on_ctrl_c(settings.progress.clone())?;
+    let crowd = Crowd {
+        devices: arguments.devices.into(),
+        within: Duration::from_secs(arguments.seconds),
+        records: arguments.records.into(),
+        writers: arguments.writers.min(arguments.devices).into(),
+    };
+    println!("{}", crowd.measure(&host, &settings, |line| eprintln!("{line}"))?);
     Ok(())
 }

@@ -4,6 +4,7 @@ const POLL_MS = 100;
 const RETRY_MS = 2000;
 const ROAD_Y = 165;
 const SKY_Y = 44;
+const BASE_Y = 104;
 const CAMP_Y = 215;
 
 const $ = (selector) => document.querySelector(selector);
@@ -77,7 +78,16 @@ function drawDistricts(scene) {
   });
 }
 
+// It stands above the valley, midway between the camps that have a link to it.
+function drawHeadquarters(scene, device) {
+  const ends = scene.linked.map((camp) => campX(scene, scene.camps.indexOf(camp)));
+  const x = ends.reduce((sum, end) => sum + end) / ends.length;
+  const links = ends.map((end) => make("svg:path", { class: "uplink", d: `M${x} ${BASE_Y}L${end} ${CAMP_Y}` }));
+  return [...links, drawDevice(device, x, BASE_Y, device.name, -25)];
+}
+
 function draw(scene) {
+  $("#camps").append(...scene.devices.filter((it) => it.is_headquarters).flatMap((it) => drawHeadquarters(scene, it)));
   $("#camps").append(...drawDistricts(scene));
   $("#camps").append(...scene.camps.map((name, index) => drawCamp(scene, name, index)));
   // A phone shows a part of the map, and the first sighting starts in the middle.
@@ -135,7 +145,7 @@ function fill(node, items, build) {
 function showJourney({ followed, story, devices }) {
   if (!followed) return;
   setText($("#followed"), followed.name);
-  const shelters = devices.filter((device) => device.role === "shelter").length;
+  const shelters = devices.filter((device) => device.role === "shelter" && !device.is_headquarters).length;
   // Only the writer's device is told a write's stage.
   const unheard = devices.some((device) => device.name === followed.writer && device.destroyed);
   const stages = [["saved", true], ["custodied", followed.stage !== "saved"], ["lasting", followed.stage === "lasting"]];
@@ -161,7 +171,8 @@ function showControls(scene) {
   const option = (name) => make("option", { value: name }, name);
   const writerFirst = phones.toSorted((a, b) => (b === scene.followed?.writer) - (a === scene.followed?.writer));
   fill($("#log select"), phones, option);
-  fill($("#destroy select"), writerFirst, option);
+  const bases = scene.devices.filter((device) => device.is_headquarters && !device.destroyed).map((base) => base.name);
+  fill($("#destroy select"), [...writerFirst, ...bases], option);
   fill($("#follow select"), scene.sightings, (it) => make("option", { value: it.record }, `${it.name}, from ${it.writer}`));
 }
 
