@@ -1,5 +1,6 @@
 //! Whole replicas making, carrying and admitting cores.
 
+mod annexes;
 mod flags;
 mod theft;
 

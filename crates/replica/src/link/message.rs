@@ -202,8 +202,10 @@ pub(crate) enum SyncMessage {
     /// Carry on from here. All below it is safe elsewhere, but for these holes.
     Base(Box<Base>, Vec<Span>, Trailing<Box<BaseTrailer>>),
     Entry(Box<Entry>),
-    /// The hub has sealed up to here, and its keepers should make the same segments.
+    /// The hub has sealed up to here, and its keepers should make the same segments. To or from a headquarters: a search has
+    /// matched your hints at these positions, so seal them now.
     Sealed(VersionVector),
+    /// It lacks its body only if it was asked for in `Lacking`, and nobody has brought it whole.
     Waiting(Box<Handed>),
     /// My hub cannot place these writes. Place them, or keep them until you can.
     Stuck(Vec<Handed>),
@@ -218,8 +220,8 @@ pub(crate) enum SyncMessage {
     Blocked(Vec<UpdateId>),
     /// Of those, send me these whole.
     Lacking(Vec<UpdateId>),
-    /// One of those, whose body I do not have, and which nobody has brought whole.
-    Bare(Box<Handed>),
+    /// These names are in news that is waiting for a seal.
+    Hints(Vec<crate::headquarters::Hint>),
     /// I keep second copies of these writes.
     SecondCopies(Vec<UpdateId>),
     /// How far those have got.
@@ -286,7 +288,7 @@ pub(crate) struct Follow {
     /// Left out if it is the one whose fingerprint the peer gave.
     pub vector: Option<VersionVector>,
     /// Segments that an earlier contact cut short, and how much of each I have. Send none of them as a delta.
-    pub partial: Vec<(Span, u32)>,
+    pub partial: Vec<(Span, Prefix)>,
     /// Let me skip what is safe elsewhere, so as to be sent about this many bytes at most.
     pub at_most: Option<u64>,
     /// I have no room for bodies, so send segments only.
@@ -294,6 +296,8 @@ pub(crate) struct Follow {
     pub lean: bool,
     /// I have had these positions, and want the segments from each of them on again.
     pub again: Vec<Position>,
+    /// I have these spans of my district only as cores, and want their annexes.
+    pub cores: Vec<Span>,
     /// My vector counts segments that I did not keep.
     pub log_holes: bool,
     pub deltas: DeltaTerms,
@@ -316,6 +320,8 @@ pub(crate) enum Load {
     Delta(Span),
     /// The texts of one bundle that belong to another district's records.
     Addendum(crate::bodies::addenda::Address),
+    /// What the receiver's core of this span lacks of its segment.
+    Annex(Span),
 }
 
 /// One with no start and no bytes says only that the next load is being coded.

@@ -3,6 +3,7 @@
 //! A contact can end at any byte. Asks and their answers are small, and go first. Then summaries, then receipts,
 //! then bodies. `next_bulk` has that order, and the little that may jump it in an overloaded valley.
 
+mod annexes;
 mod blocked;
 mod bodies;
 mod carrying;
@@ -33,6 +34,7 @@ use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::UpdateId;
 
+use self::annexes::Annexes;
 use self::blocked::Unblocking;
 use self::bodies::Loading;
 pub(crate) use self::deltas::PastLinks;
@@ -50,6 +52,7 @@ use crate::camp::election;
 use crate::custody::copies::Copying;
 use crate::districts::Scope;
 use crate::gossip::state::{NoticeKey, Topic, Versions};
+use crate::headquarters::{self, HINT_UNLESS_SEALED_WITHIN, HintsSent};
 use crate::hub::{Waiting, signer};
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, SyncMessage, Urgency};
@@ -113,7 +116,8 @@ pub(crate) struct Exchange {
     /// If the link is thin.
     class: Option<LinkClass>,
     /// One of its ends is a headquarters.
-    is_via_headquarters: bool,
+    pub is_via_headquarters: bool,
+    hints_sent: HintsSent,
     /// The rest of the day's budget is kept for summaries and answers, so no bundle crosses.
     pub is_thrifty: bool,
     /// An ask has crossed a thin link, where it may have waited behind an offer that was declined for want of it.
@@ -159,6 +163,7 @@ pub(crate) struct Exchange {
     overdue: bool,
     is_peer_overdue: bool,
     ration: Ration,
+    annexes: Annexes,
     loading: Loading,
     /// Writes that have no position, and that the peer should hold too.
     pub waiting_due: VecDeque<UpdateId>,
@@ -242,7 +247,7 @@ impl Exchange {
 
     /// The positions whose summaries the peer holds, or has let go of because they were safe.
     fn logged(&self) -> VersionVector {
-        if self.has_holes { VersionVector::default() } else { self.confirmed.clone() }
+        if self.has_holes { VersionVector::default() } else { self.annexes.before_cores(self.confirmed.clone()) }
     }
 
     /// The size of a message that has just been chosen, with the rest of the load that it begins.
@@ -273,6 +278,7 @@ impl Exchange {
     /// Whether the peer can be expected to have the whole segment with that position.
     fn peer_has_segment(&self, log: &Log, position: Position) -> bool {
         self.feeding.as_ref().map_or(&self.confirmed, Feeding::sent).has(position.into())
+            && !self.annexes.is_lacked(position)
             && log.segments_in(position.into()).any(|(offset, segment)| self.scope.sends_whole(offset, segment))
     }
 
@@ -405,6 +411,7 @@ impl Replica {
             bond,
             class: self.links.class(id),
             is_via_headquarters,
+            hints_sent: HintsSent::default(),
             is_thrifty: false,
             has_new_asks: false,
             wants_everything: false,
@@ -432,6 +439,7 @@ impl Replica {
             overdue,
             is_peer_overdue: false,
             ration: if is_rationed { Ration::new(overdue) } else { Ration::lifted() },
+            annexes: Annexes::default(),
             loading: Loading::default(),
             waiting_due: VecDeque::new(),
             unplaced_listed: 0,
@@ -656,7 +664,15 @@ impl Replica {
             SyncMessage::Base(base, holes, rest) => self.take_base(id, Base::with_trailer((*base, rest)), &holes)?,
             SyncMessage::Entry(mut entry) => self.take_entry(id, &mut entry)?,
             SyncMessage::Sealed(through) if self.links.upstream == Some(id) => self.seal(&through),
-            SyncMessage::Sealed(_) => return Err(Fault::OutOfTurn),
+            SyncMessage::Sealed(through) if exchange.is_via_headquarters => {
+                self.rounds.favour(self.cx.now, id);
+                self.hints.hurry_positions(&mut self.cx, &mut self.links, &through)
+            }
+            SyncMessage::Hints(hints) if exchange.is_via_headquarters => self.hints.take(&self.log, id, hints),
+            // The sender may have a map that lists a headquarters which this device's does not.
+            SyncMessage::Sealed(_) | SyncMessage::Hints(_) if exchange.bond == Bond::Far => {}
+            SyncMessage::Sealed(_) | SyncMessage::Hints(_) => return Err(Fault::OutOfTurn),
+            SyncMessage::Waiting(handed) if handed.write.lacks_its_body() => self.place_bare(*handed)?,
             SyncMessage::Waiting(handed) => {
                 let keeping = exchange.answer_repeats(std::slice::from_ref(&*handed), &self.waiting);
                 keeping.into_iter().for_each(|keeping| self.send(id, keeping));
@@ -693,7 +709,6 @@ impl Replica {
                 blocked::answer_blocked(&mut self.cx, &self.log, &self.waiting, &mut self.links, id, writes)
             }
             SyncMessage::Lacking(writes) => exchange.unblocking.take_want(writes),
-            SyncMessage::Bare(handed) => self.place_bare(*handed)?,
             // A log with holes has read summaries that it did not keep, and that may be nowhere safe.
             SyncMessage::SecondCopies(_) if self.log_holes.has_any() => {}
             SyncMessage::SecondCopies(writes) => {
@@ -701,7 +716,11 @@ impl Replica {
                 self.sheltered.find(&self.gossip, &self.membership, &self.log);
                 let elsewhere = Elsewhere::new(holder, &self.membership, &self.gossip, &nothing);
                 let reached = |it: crate::custody::holdings::BodyRange| {
-                    elsewhere.reached(it, self.me.device, self.sheltered.has(it.span))
+                    elsewhere.reached(
+                        it,
+                        self.me.device,
+                        self.sheltered.has_segment(&self.gossip, &self.membership, it.span),
+                    )
                 };
                 let progress = crate::custody::copies::Progress::of(&*self.cx.disk, &self.log, writes, reached);
                 self.send_packed(id, SyncMessage::SecondCopyProgress(progress));
@@ -816,7 +835,8 @@ impl Replica {
             self.transit.review_custody(&Elsewhere::new(self.me.device, &self.membership, &self.gossip, logged));
             let allowance = self.budget().for_transit().total;
             if let Some(mut request) = self.transit.request(source, &self.log, allowance, self.cx.now) {
-                request.partial = self.partials.segments(Load::Relayed);
+                let partial = self.partials.segments(Load::Relayed).into_iter();
+                request.partial = partial.map(|(span, prefix)| (span, prefix.length)).collect();
                 self.exchanges.entry(id).and_modify(|exchange| exchange.has_asked_to_relay = true);
                 self.send(id, SyncMessage::Relay(request));
             }
@@ -834,11 +854,27 @@ impl Replica {
 
     /// Moves every exchange on, after whatever has happened.
     pub(crate) fn advance_exchanges(&mut self) {
-        while let Some(id) = self.exchanges.next_turn(&mut self.cx, &mut self.links) {
+        self.seal_for_parked_vehicles();
+        while self.me.role.is_vehicle()
+            && let Some(id) = self.exchanges.next_turn(&mut self.cx, &mut self.links)
+        {
             self.join_exchange(id);
         }
-        for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
+        self.hints.review(&mut self.cx, &self.log);
+        for id in self.rounds.take_due(&mut self.cx, self.districts.is_headquarters(), &self.exchanges) {
+            self.stays.set_scope(&self.districts, &self.links, &mut self.exchanges, id);
             self.confirm(id);
+            if let Some(exchange) = self.exchanges.get_mut(&id).filter(|it| it.is_via_headquarters && it.joined) {
+                let next_seal = self.batch.next_seal(headquarters::seal_pace(&self.membership));
+                if next_seal - self.cx.now > HINT_UNLESS_SEALED_WITHIN {
+                    self.hints.take_loose(&*self.cx.disk, &self.log);
+                }
+                while let Some(hints) =
+                    self.hints.next_for(id, &mut exchange.hints_sent, self.districts.is_headquarters())
+                {
+                    self.links.send(&mut self.cx, id, Message::from(hints).packed());
+                }
+            }
             if self.exchanges[&id].is_catching_up && self.exchanges.has_caught_up_with(&self.log, id) {
                 self.exchanges.entry(id).and_modify(|exchange| exchange.is_catching_up = false);
                 self.settle_past(id);
@@ -848,7 +884,8 @@ impl Replica {
                 || self.exchanges.next_item(&self.log, id).is_some()
                 || self.exchanges[&id].next_in_transit(&self.transit).is_some()
                 || self.exchanges[&id].next_in_batch(&self.log, &self.batch).is_some()
-                || self.due_notice(id).is_some();
+                || self.due_notice(id).is_some()
+                || self.exchanges.has_annex_due(&self.log, id);
             let Some(exchange) =
                 self.exchanges.get_mut(&id).filter(|exchange| exchange.joined && exchange.knows_what_peer_has())
             else {
@@ -898,8 +935,8 @@ impl Replica {
 
     /// The next bulk for a link that has room. A transfer that has begun is always finished first.
     ///
-    /// An ordinary pass then sends whole writes that cannot wait for a segment, summaries, notices, writers' proofs, relayed
-    /// segments, and bodies, in that order. A few notices and the bodies that custody needs may go ahead of the summaries.
+    /// An ordinary pass then sends whole writes that cannot wait for a segment, summaries, notices, annexes, writers' proofs,
+    /// relayed segments, and bodies, in that order. A few notices and the bodies that custody needs may go ahead of the summaries.
     /// A rationed pass gives notices and other bodies only their ration, and a thin link sends them only after all summaries.
     pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
         let exchange =
@@ -979,6 +1016,7 @@ impl Replica {
         let first = if jumps_the_queue { self.next_load(id) } else { None };
         let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
         let backlog = backlog
+            .or_else(|| self.exchanges.next_annex(&*self.cx.disk, &self.log, id))
             .or_else(|| self.exchanges.say_drained(id))
             .or_else(|| self.exchanges.next_pasts(&*self.cx.disk, id));
         let backlog = backlog.or_else(|| {
@@ -1069,9 +1107,7 @@ impl Replica {
             return Some(Message::from(SyncMessage::Stuck(batch)).packed());
         }
         let handed = Box::new(exchange.has_leftovers_due().then(|| self.next_blocked(id))??);
-        Some(
-            if handed.write.lacks_its_body() { SyncMessage::Bare(handed) } else { SyncMessage::Waiting(handed) }.into(),
-        )
+        Some(SyncMessage::Waiting(handed).into())
     }
 
     fn due_notice(&mut self, id: LinkId) -> Option<NoticeKey> {

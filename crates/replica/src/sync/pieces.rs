@@ -77,10 +77,10 @@ pub(crate) struct Partials(VecDeque<Incoming>);
 
 impl Partials {
     /// The segments that were coming in that form, and how much has come of each.
-    pub(super) fn segments(&self, form: fn(Span) -> Load) -> Vec<(Span, u32)> {
+    pub(super) fn segments(&self, form: fn(Span) -> Load) -> Vec<(Span, Prefix)> {
         let segment = |partial: &Incoming| match partial.load {
             Load::Segment(span) | Load::Relayed(span) if partial.load == form(span) => {
-                Some((span, partial.bytes.len() as u32))
+                Some((span, Prefix::of(&partial.bytes)))
             }
             _ => None,
         };
@@ -115,15 +115,16 @@ impl Exchanges {
     }
 
     /// Starts on a stored segment, as a delta if it can. Every segment that the peer may learn from must start here.
-    /// `resume_at` is how much of it the peer has, if an earlier contact was cut within it.
+    /// `resume_at` is what the peer has of it, in this form or another, if an earlier contact was cut within it.
     pub(super) fn start_segment(
         &mut self,
         helpers: (&Checks, &Workers),
         id: LinkId,
         (span, stored): (Span, Vec<u8>),
-        resume_at: Option<u32>,
+        resume_at: Option<Prefix>,
     ) -> Option<Message> {
-        if let Some(offset) = resume_at.filter(|&offset| (1..stored.len()).contains(&(offset as usize))) {
+        let offset = resume_at.filter(|prefix| prefix.begins(&stored)).map(|prefix| prefix.length);
+        if let Some(offset) = offset.filter(|&offset| (1..stored.len()).contains(&(offset as usize))) {
             return self.start_load(id, Load::Segment(span), stored, offset);
         }
         let (exchange, length) = (self.get_mut(&id)?, stored.len());
@@ -166,8 +167,9 @@ impl Replica {
             (Some((Load::Delta(_), _, 1..)), None) => return Err(Fault::Garbled),
             (Some((load, length, offset)), None) => {
                 // With no start to join it to, what comes is of no use, but reading it keeps the link in step.
-                // A body's length changes with the proof of custody at its end.
-                let is_alike = |partial: &Incoming| partial.length == length || matches!(load, Load::Body(_));
+                // A body's length changes with the proof of custody at its end, and a segment's with its vouchers.
+                let is_alike =
+                    |partial: &Incoming| partial.length == length || matches!(load, Load::Body(_) | Load::Segment(_));
                 let partial = self.partials.take(load).filter(|partial| offset > 0 && is_alike(partial));
                 let (mut bytes, cost) = partial.map(|partial| (partial.bytes, partial.cost)).unwrap_or_default();
                 bytes.resize(offset as usize, 0);
@@ -195,6 +197,15 @@ impl Replica {
                 let opening = Opening::of_segment(&incoming.bytes, &self.membership, &self.cx.workers);
                 return self.take_if_verified(id, incoming, Ok(Opened::NotYet(opening)));
             }
+            Load::Annex(span) => match self.log.join_annex(&*self.cx.disk, span, &incoming.bytes) {
+                Some(bytes) => {
+                    let opening = Opening::of_segment(&bytes, &self.membership, &self.cx.workers);
+                    // The core came from another device, and may be of another history than the peer's segment.
+                    let incoming = Incoming { bytes, may_differ: true, ..incoming };
+                    return self.take_if_verified(id, incoming, Ok(Opened::NotYet(opening)));
+                }
+                None => false,
+            },
             Load::Relayed(span) => {
                 let is_asked_for = self.exchanges[&id].has_asked_to_relay;
                 let verified = Segment::verify(&incoming.bytes, &self.membership);
@@ -250,6 +261,11 @@ impl Replica {
             Ok(Opened::NotYet(opening)) => {
                 self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?.verifying = Some((incoming, opening));
             }
+            Ok(Opened::Segment(segment)) if matches!(incoming.load, Load::Annex(_)) => {
+                let useful = self.log.core_ending_at(segment.span.end()).is_some()
+                    && self.take_again(id, &segment, &incoming.bytes);
+                self.count_load(id, &incoming, useful);
+            }
             // The link's model has to learn even a delta that is of no use.
             Ok(Opened::Segment(segment)) if self.has_no_use_for(segment.span) => self.count_load(id, &incoming, false),
             Ok(Opened::Segment(segment)) => {
@@ -291,7 +307,7 @@ impl Replica {
         let traffic = self.traffic(id);
         *match incoming.load {
             _ if !useful => &mut traffic.duplicates,
-            Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) => &mut traffic.summaries,
+            Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Annex(_) => &mut traffic.summaries,
             Load::Pushed(_) => &mut traffic.pushed,
             _ => &mut traffic.bodies,
         } += incoming.cost;
@@ -313,8 +329,8 @@ impl Replica {
         let (mut count, mut bytes, mut wasted) = (0, 0, 0);
         partials.0.retain(|partial| {
             let done = matches!(partial.load, Load::Segment(span) if self.has_no_use_for(span));
-            // No later contact will have the same batch of pushed bodies.
-            let done = done || matches!(partial.load, Load::Pushed(_));
+            // No later contact will have the same batch of pushed bodies, and an annex is sent from its start.
+            let done = done || matches!(partial.load, Load::Pushed(_) | Load::Annex(_));
             let keep = !done && count < MAX_PARTIALS && bytes + partial.bytes.len() <= MAX_PARTIAL_BYTES;
             if keep {
                 (count, bytes) = (count + 1, bytes + partial.bytes.len());
