@@ -245,7 +245,10 @@ impl Scoping {
         if !districts.is_divided() || !districts.completes_records() {
             return;
         }
-        bodies.retain(|&(_, body)| self.origin_of(membership, body) != districts.own());
+        // The review may have been made in the shelter's last district. A body that comes longer after the move is late.
+        let moved_at = districts.learner.moved_at;
+        let has_just_moved = moved_at != Millis::default() && cx.now - moved_at < exports::ADRIFT_AFTER;
+        bodies.retain(|&(_, body)| has_just_moved || self.origin_of(membership, body) != districts.own());
         let mut records = Vec::new();
         for span in spans_of(bodies.into_iter().map(|(position, _)| position)) {
             log.visit(&*cx.disk, span, |_, update| records.push(update.record()));
