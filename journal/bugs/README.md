@@ -475,6 +475,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A message was read in "South", and unread in "South camp"](message-is-read-and-unread.md)
 - [One camp's receipt silenced a message in another](message-read-elsewhere-is-never-shown.md)
 - [The list of the missing was wrong in both directions](missing-list-is-wrong.md)
+- [A shelter that changed district never asked for the rest of a record](moved-shelter-never-completes-a-record.md)
 - [A stock that is moved beside the same item is taken for its twin](moved-stock-is-taken-for-a-twin.md)
 - [Names had no normal form](names-had-no-normal-form.md)
 - [An import leaves out the namesake of a guest who has left](namesake-of-a-departed-guest-is-left-out.md)
@@ -590,7 +591,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A planned departure with no year checked a guest out](planned-departure-checks-out.md)
 - [A wiped phone in a new district cannot release a lasting record](posted-phone-cannot-release.md)
 - [A posted phone's status did not name the news that it waited for](posted-phone-is-not-told-what-it-awaits.md)
-- [The third holder of a posted phone's text never asked for the rest of its record](posted-phones-text-is-never-completed.md)
 - [A phone in a new district cannot give out its own text](posted-writer-cannot-give-its-text.md)
 - ["Do not disclose" lapsed with no attacker](protection-is-narrower-than-matching.md)
 - [A stolen publisher alone can hide an edition](publisher-alone-hides-an-edition.md)
