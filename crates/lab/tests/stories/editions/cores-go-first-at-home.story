@@ -1,4 +1,4 @@
-# A backlog takes about 60 KB whole and a fifth of that as cores. The truck's pass has room for 35 KB.
+# A backlog takes over 60 KB whole, mostly in digests. The truck's pass has room for 35 KB.
 camp a1 s0 h0 h1
 camp a2 s1 h2 h3
 camp a3 s2
@@ -12,8 +12,8 @@ border t1
 route t0 a1 a2 a3
 route t1 a1 b1 b2 b3
 wait 1m
-repeat 4000
-create s0 r$ sighting status=alive text=Seen_at_the_ford
+repeat 5000
+create s0 r$ sighting status=alive text=~300
 end
 create s0 last sighting name=Grace_Achebe text=~200
 wait 2m
