@@ -91,8 +91,17 @@ impl Replica {
                 let has_it = |other: &&Anchor| other.has_summary_at(Position { stream: span.stream, n });
                 others.values().filter(has_it).count() < COPIES - 1
             };
-            others.values().filter(|other| other.vector.has(span)).count() < COPIES - 1
-                && (span.first..=span.last).any(is_scarce)
+            if others.values().filter(|other| other.vector.has(span)).count() >= COPIES - 1
+                || !(span.first..=span.last).any(is_scarce)
+            {
+                return false;
+            }
+            // The third copy may be in its writer's outbox, of which only that writer's mark speaks.
+            let mut has_unmarked = false;
+            let is_read = self.log.visit_stubs(&*self.cx.disk, span, |n, stub| {
+                has_unmarked |= is_scarce(n) && !others.values().any(|other| other.marked.has(stub.id));
+            });
+            has_unmarked || !is_read
         };
         let safe = self.log.without(self.log.items_from(0).map(|(_, item)| item.span).filter(is_scarce));
         let OnThreeDisks { positions, heads } = &mut self.on_three_disks;
