@@ -21,7 +21,7 @@ On `fork --linked 33`, a third of the shelters reach one server twice a day, whi
 | Its copy does not count towards *lasting* | One loss would set back every write, and a fleet of two shelters would wait for a link |
 | Seals are paced, and arrivals wait for the next seal | This is the mechanism of [thin links](thin-links.md), with another interval. It rules out deltas on these links |
 
-## What each change gains
+## What the first design gained
 
 One run each, with seed 1, in a development build. The scenario is `fork --linked 33 --updates-per-day 20000 --pass-kbps 40 --write-hours 72 --hours 168 --probe-hours 24 60 --records 1000`, whose limit has a p95 of 55.4 hours.
 Its passes are 0.4 times the usual size and a segment's signatures are not, so it overstates the cost of small segments.
@@ -39,18 +39,69 @@ The first guess, a pause in proportion to the number of shelters, was far too sh
 
 A bundle that one shelter hands another for custody counts as written there. The headquarters therefore gave such bundles to other districts, whose receipts the writer never saw, and the write stayed *custodied*. The story `custody-through-a-headquarters` shows it. The runs above still had this fault.
 
-## What was checked
+## What was checked of the first design
 
 - Seven stories in `stories/headquarters` pass, and so do three tests of the commands on real processes.
 - 78 hostile worlds with `--districts --headquarters` kept every promise: 38 before the fix above and the checker's rule for a headquarters, and after those, 10 with few shelters and 30 with `--fetches`.
 - On real processes, seven sightings were each found in another district within 12 seconds, and opened within 14.
-- Not measured: `fork --linked 33` at full size (one run was stopped at hour 114 of 216), `basin`, `--linked 10`, `--dark`, `--relapse`, the 30-minute pause that the code now gives `fork`, and whether a district is as fast after a loss as with no links.
 
-## Why the target is missed
+## Where the late finds wait
 
-The target is 1.10 times the limit and 8 hours late. The best run gave 1.38 and 34.6.
-The median find was only 0.04 hours late, so the delay is in a minority of finds, and it falls with the bytes that each update costs: 44, 35 and 26 in the three rows.
-The likely cause is that some passes after a link are full of small cores, each with its own signatures. It was not traced find by find, and the scaled scenario was not run without links, so the shares of cores, of the pause and of the scaling are not known.
+These are full-size runs of the first design, with seed 1. The target is 1.10 times the limit and 8 hours late, or 12 with a dark district.
+
+| `fork` with | p95 to find | over the limit | p95 late | bytes a flooded update |
+| --- | --- | --- | --- | --- |
+| No links | 97.3 h | 1.174 | 33.6 h | 14.1 |
+| `--linked 10` | 74.3 h | 1.106 | 24.8 h | 14.8 |
+| `--linked 33` | 59.6 h | 1.262 | 25.7 h | 17.3 |
+| `--linked 33 --dark 1 --relapse` | 71.9 h | 1.142 | 22.9 h | 15.8 |
+
+On `--linked 33`, `floodline-lab late` charges 3.61 hours to the mean journey. Vehicles' passes that were full have 3.3 of them, and links that had room, which is the pause, have 0.16.
+A linked camp has half a day of the whole province's news for each vehicle, and one pass that cannot take it costs a whole round. So the delay is a matter of bytes on passes, and links add three bytes to each update by making more segments.
+The scaled runs above overstated that.
+
+## Hints
+
+The pause gave up the promise that two online shelters find each other's sightings in a minute. Sealing often is no answer, since each segment is then carried by every vehicle.
+
+| option | why not |
+| --- | --- |
+| Merge small cores for the vehicles | A write depends on all that its hub has shown, so two online camps' segments alternate, and merged ones would wait for each other. A container of several streams is an edition again |
+| Seal at once for new names only | A camp of the province logs about five an hour, so each would have a segment. If a third of it is online all day, that is 20 MB of fixed parts a day, against 11 MB of summaries. This is an estimate |
+| Show unsealed summaries, and keep them out of the log | They would be shown before their past, and could vanish again |
+| Send every search to the headquarters | Every search would wait for a satellite, and the headquarters would learn whom each family is looking for |
+| **Send the unsealed names, and let a search that matches have them sealed** | Chosen. It is the lazy push of Plumtree, with the search as the reason to pull |
+
+A small segment is now made only where somebody is looking for its contents. The news still crosses as an ordinary segment, so no promise depends on a hint.
+The request to seal is the message that a hub already sends its keepers. Hints are one new kind of message, and `Bare`, which differed from `Waiting` only in what its write already says, is gone.
+
+**The pause stays, for routine news.** Without it there is no bound on small segments. But the burst of four seals was there for the occasional sighting, and a fleet of six shelters or more no longer has it.
+
+The story `busy-camps` has 20 shelters. Before, the fourth sighting was not found in 30 seconds. Now each of six is found by the first search, and opened within the minute after.
+
+Two things to know when reading the lab's figures:
+
+- The lab searches for each probe as soon as it could have arrived, so a probe between two online camps is hurried, and may then catch a vehicle that a write which nobody searches for would miss. That is worth at most the 0.16 hours above. `see a report` reads by id, and hurries nothing.
+- A camp of fewer than three devices sends each write to the headquarters as a second copy, and the headquarters places it again. The first version of the unit test was measuring that path, and not the three hops of a request.
+
+A member's search hurries the news but does not wait for it, because leases are numbered by request, and answers must stay in order.
+
+## Ten thousand links
+
+`floodline-lab crowd` runs real replicas against one real process. A client that only spoke the handshake would have been lighter, but would not have shown the cost of offers, receipts and cores.
+[The manual](../docs/headquarters.md#many-devices-at-once) has the figures.
+
+| what grew with the square of the links | now |
+| --- | --- |
+| Every poll looked at every exchange, and the host at every socket | A poll looks at those with input or output, and a round of all follows within 2 seconds |
+| Each new link counted the unproven links, and looked for its peer's others | Both are indexed |
+| The headquarters' beacon listed its links, and it heard every dialler's | It lists only other headquarters, and answers a dialler without noting it |
+| Having no keepers, it made every peer a holder of its waiting writes | It uses only its keepers. This could also have spent their budgets |
+| Each empty offer, and each new link's review of receipts, walked all exchanges | The first does not, and the second waits a second |
+
+With the first three changes, 10,000 devices in a minute took 9.0 ms of CPU each, and 17.6 seconds at p95 to get their news. The rest, with rounds 2 seconds apart and not half a second, made that 6.1 ms and 5.0 seconds. The old code was not measured, since it stopped at 1,024.
+We expected receipts to be the largest cost. They were not, in this load: they already stay in their district, and shelters already withhold those that prove nothing new.
+When all 10,000 return in one second, they need 56,000 dials and 96 seconds, but nothing collapses.
 
 ## Texts went round the budget
 
@@ -59,10 +110,6 @@ A thrifty link now takes no such copies. A headquarters sends none either, since
 
 ## What to do next
 
-2. Make a small core cheaper, and then run `fork --linked 33` at full size with pauses of 30 and 60 minutes, and without links.
-3. Trace the late finds, to confirm the cause above.
-4. A headquarters' receipts go to every peer whenever they change, and it hears every dialler's beacon. Both grow with the square of the fleet.
-5. `status` lists the headquarters' own camp as never heard from.
-
-A minute between busy camps and large segments for vehicles conflict, as long as one segment serves both. The pause gives up the first in a large fleet.
-To have both, a headquarters would have to pass on unsealed summaries that a shelter shows and does not keep in its log.
+1. The headquarters decodes and signs a segment again for each link that it goes to as a core. That is linear, but is prominent in its profile, and one cache would remove it.
+2. A notice, a closed link and an offer that is not empty each still walk all exchanges once. `crowd` had only ten writers, so it does not show what that costs when every device writes.
+3. A saved search or an open missing-person report could hurry a hint, as a typed search does.
