@@ -60,6 +60,17 @@ On `--linked 33`, `floodline-lab late` charges 3.61 hours to the mean journey. V
 A linked camp has half a day of the whole province's news for each vehicle, and one pass that cannot take it costs a whole round. So the delay is a matter of bytes on passes, and links add three bytes to each update by making more segments.
 The scaled runs above overstated that.
 
+Smaller summaries and cheaper segments confirmed this. These runs have both of those changes, and no hints.
+
+| `fork` with | p95 to find | over the limit | p95 late | bytes a flooded update |
+| --- | --- | --- | --- | --- |
+| No links | 84.5 h | 1.019 | 8.0 h | 11.3 |
+| `--linked 10` | 68.0 h | 1.011 | 0.4 h | 11.8 |
+| `--linked 33` | 50.0 h | 1.058 | 8.1 h | 13.1 |
+| `--linked 33 --dark 1 --relapse` | 65.0 h | 1.033 | 5.5 h | 12.2 |
+
+Not measured: what hints and the end of the burst gain by themselves, `basin` with links, and a full-size run in which the headquarters is lost. The story `lost-with-news-waiting` checks only that the first truck then takes all that was waiting.
+
 ## Hints
 
 The pause gave up the promise that two online shelters find each other's sightings in a minute. Sealing often is no answer, since each segment is then carried by every vehicle.
@@ -78,6 +89,8 @@ The request to seal is the message that a hub already sends its keepers. Hints a
 **The pause stays, for routine news.** Without it there is no bound on small segments. But the burst of four seals was there for the occasional sighting, and a fleet of six shelters or more no longer has it.
 
 The story `busy-camps` has 20 shelters. Before, the fourth sighting was not found in 30 seconds. Now each of six is found by the first search, and opened within the minute after.
+
+Thirty hostile worlds with `--districts --headquarters --fetches`, from seed 100, kept every promise.
 
 Two things to know when reading the lab's figures:
 

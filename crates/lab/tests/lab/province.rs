@@ -42,6 +42,16 @@ fn worlds_with_a_headquarters_keep_every_promise() {
 }
 
 #[test]
+fn worlds_that_lose_their_headquarters_for_good_keep_every_promise() {
+    let draw = Draw { districts: true, headquarters: true, ..Draw::default() };
+    let seeds = Vec::from_iter((0..200).filter(|&seed| hostile::world(seed, draw).contains("\nlose s98")).take(2));
+    assert_eq!(seeds.len(), 2);
+    for seed in seeds {
+        assert_eq!(hostile::trial(seed..seed + 1, draw, || {}).unwrap().failures, Default::default());
+    }
+}
+
+#[test]
 fn news_and_texts_cross_a_headquarters() {
     let files = stories_in("headquarters");
     assert!(!files.is_empty());
