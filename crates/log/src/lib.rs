@@ -4,6 +4,7 @@
 
 mod abridged;
 mod advice;
+mod annex;
 mod checkpoints;
 mod cores;
 mod cuts;
@@ -37,18 +38,21 @@ use floodline_context::rows::{Rows, encode, number_in};
 use floodline_context::trailing::Trailing;
 use floodline_context::version::{HighWaterMarks, Position, Span, Stream, VersionVector};
 use floodline_disk::{Disk, Table};
+use floodline_fleet::DistrictId;
 use floodline_membership::Membership;
 use floodline_record::{DeviceId, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
 pub use self::abridged::Omitted;
 pub use self::advice::needing_advice;
+pub use self::annex::annex_of;
 pub use self::checkpoints::Checkpoints;
-pub use self::cores::{may_vouch, without_digest};
+use self::cores::Vouchers;
+pub use self::cores::{Voucher, endorser_of, may_vouch, without_digest};
 pub use self::cuts::Cuts;
 pub use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future, keep_latest_dates};
 use self::dates::{Written, date_of, next_date};
-pub use self::deltas::{Deltas, delta_header};
+pub use self::deltas::{Coded, DeltaTerms, Deltas, KeptModels};
 pub use self::entry::{Chain, Entry, Handed, PreviousHash, Proof, StreamProof, Write};
 pub use self::floor::{Base, BaseTrailer};
 pub use self::form::Form;
@@ -101,7 +105,7 @@ impl Item {
 }
 
 enum Kept {
-    Sealed { vouchers: Option<[DeviceId; 2]> },
+    Sealed { core: Option<CoreRow> },
     Loose { own: bool },
 }
 
@@ -122,7 +126,20 @@ struct Overlap {
     /// The first and last of each run of its positions that the log had had in the other form. They are not `repeats`.
     known: Vec<(u32, u32)>,
     /// Present if the item is a core.
-    vouchers: Trailing<[DeviceId; 2]>,
+    core: Trailing<CoreRow>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct CoreRow {
+    vouchers: [DeviceId; 2],
+    /// The district that keeps its segment.
+    home: Option<DistrictId>,
+}
+
+impl CoreRow {
+    fn of(vouchers: &Vouchers) -> Self {
+        Self { vouchers: vouchers.devices, home: vouchers.district() }
+    }
 }
 
 impl Overlap {
@@ -157,6 +174,8 @@ pub struct Log {
     by_end: BTreeMap<Position, Offset>,
     /// The cores, likewise.
     cores: BTreeMap<Position, Offset>,
+    /// The cores' last positions, by the district that keeps their segments.
+    core_homes: BTreeMap<DistrictId, BTreeSet<Position>>,
     loose: BTreeMap<UpdateId, Position>,
     /// What has been let go, or skipped.
     floor: Base,
@@ -173,8 +192,6 @@ pub struct Log {
     pub handheld: Option<DeviceId>,
     /// Another replica in the process may have opened the same segment.
     pub checks: Checks,
-    /// The shorter forms in which its segments can cross a link.
-    pub deltas: Deltas,
     pub meter: Meter,
     /// Records that have had an update which may or may not have been a repeat, since `take_doubted`.
     doubted: BTreeSet<RecordId>,
@@ -218,7 +235,11 @@ impl Log {
             self.cuts.add(item_row.item.span, &item_row.item.needs, cut, is_followed);
         }
         let ItemRow { item, heads, early, overlap } = item_row;
-        let item = Item { vouchers: overlap.0.and_then(|overlap| overlap.vouchers.0), ..item };
+        let core = overlap.0.and_then(|overlap| overlap.core.0);
+        let item = Item { vouchers: core.map(|core| core.vouchers), ..item };
+        if let Some(home) = core.and_then(|core| core.home) {
+            self.core_homes.entry(home).or_default().insert(item.span.end());
+        }
         self.needed_through_cuts.extend(item.needs.beyond(&self.vector).iter().map(|(stream, _)| stream));
         let Span { stream, last, .. } = item.span;
         self.frontier.retain(|stream, n| n > item.needs.get(stream));
@@ -245,6 +266,7 @@ impl Log {
     fn forget(&mut self, offset: Offset) {
         if let Some(item) = self.items.remove(&offset) {
             if item.is_core() { &mut self.cores } else { &mut self.by_end }.remove(&item.span.end());
+            self.core_homes.values_mut().filter(|_| item.is_core()).for_each(|ends| _ = ends.remove(&item.span.end()));
         }
         self.touched.get_mut().remove(&offset);
     }
@@ -340,7 +362,7 @@ impl Log {
         let (offset, new) = self.store_item(
             disk,
             segment,
-            Kept::Sealed { vouchers: segment.vouchers(bytes) },
+            Kept::Sealed { core: segment.vouchers(bytes).as_ref().map(CoreRow::of) },
             bytes.len(),
             membership,
         )?;
@@ -348,7 +370,6 @@ impl Log {
         if segment.cut.is_empty() {
             self.outline(disk, offset, segment.updates.iter().map(Arc::as_ref));
         }
-        self.deltas.note(&self.checks, segment.span, bytes, segment.updates.iter().map(Arc::as_ref));
         Ok(new)
     }
 
@@ -378,10 +399,11 @@ impl Log {
         let new_from = self.vector.get(span.stream) + 1;
         let (mut heads, mut early, mut repeats, mut new) =
             (HighWaterMarks::default(), Vec::new(), Vec::new(), Vec::new());
-        let vouchers = if let Kept::Sealed { vouchers } = form { vouchers } else { None };
+        let core = if let Kept::Sealed { core } = form { core } else { None };
+        let vouchers = core.map(|core| core.vouchers);
         let is_edition = !cut.is_empty() && vouchers.is_none();
         let cut = if is_edition { cut.clone() } else { Vec::new() };
-        let (mut doubted, mut overlap) = (Vec::new(), Overlap { cut, known: Vec::new(), vouchers: Trailing(vouchers) });
+        let (mut doubted, mut overlap) = (Vec::new(), Overlap { cut, known: Vec::new(), core: Trailing(core) });
         let entries = (span.first..=span.last).zip(segment.camp_positions().zip(updates));
         for (n, (position, update)) in entries.filter(|(n, _)| *n >= new_from) {
             let may_have = |id| heads.has(id) || self.writers.may_have(id);
@@ -488,7 +510,6 @@ impl Log {
         item_row.item = Item { sealed: true, bytes: bytes.len() as u32, ..item_row.item };
         disk.put(Table::Segments, &offsets[0].to_be_bytes(), bytes);
         self.outline(disk, offsets[0], entries.iter().map(|entry| &entry.write.update));
-        self.deltas.note(&self.checks, item_row.item.span, bytes, entries.iter().map(|entry| &entry.write.update));
         disk.save(Table::Items, &offsets[0].to_be_bytes(), &item_row);
         self.by_end.insert(Position { stream: item_row.item.span.stream, n: item_row.item.span.last }, offsets[0]);
         self.items.insert(offsets[0], item_row.item);

@@ -25,7 +25,7 @@ use crate::districts::{Affiliation, Routes};
 use crate::encounters::Gossip;
 use crate::gossip::state::{Notice, Versions};
 use crate::index::Match;
-use crate::log::{Base, BaseTrailer, Entry, Handed, Omitted};
+use crate::log::{Base, BaseTrailer, DeltaTerms, Entry, Handed, Omitted};
 use crate::log::{forks, write_proofs};
 use crate::member::{Edits, Tail};
 use crate::membership::own_revocation::Proof;
@@ -287,8 +287,8 @@ pub(crate) enum SyncMessage {
 pub(crate) struct Follow {
     /// Left out if it is the one whose fingerprint the peer gave.
     pub vector: Option<VersionVector>,
-    /// Segments that an earlier contact cut short, and how much of each I have.
-    pub partial: Vec<(Span, u32)>,
+    /// Segments that an earlier contact cut short, and how much of each I have. Send none of them as a delta.
+    pub partial: Vec<(Span, Prefix)>,
     /// Let me skip what is safe elsewhere, so as to be sent about this many bytes at most.
     pub at_most: Option<u64>,
     /// I have no room for bodies, so send segments only.
@@ -296,18 +296,11 @@ pub(crate) struct Follow {
     pub lean: bool,
     /// I have had these positions, and want the segments from each of them on again.
     pub again: Vec<Position>,
+    /// I have these spans of my district only as cores, and want their annexes.
+    pub cores: Vec<Span>,
     /// My vector counts segments that I did not keep.
     pub log_holes: bool,
-    /// Present if I can take segments as deltas.
-    pub deltas: Option<DeltaTerms>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct DeltaTerms {
-    /// I lack the models of these streams, so send their segments whole.
-    pub except: Vec<Stream>,
-    /// Deltas that an earlier contact cut short, and how much of each I have.
-    pub partial: Vec<(Span, u32)>,
+    pub deltas: DeltaTerms,
 }
 
 /// Something sent in pieces, which any later contact can finish.
@@ -323,12 +316,15 @@ pub(crate) enum Load {
     Relayed(Span),
     /// A batch of bodies that are sent ahead to waiting camps, by its number on this link.
     Pushed(u32),
-    /// A segment that is coded against the earlier ones of its stream.
+    /// A segment that is coded against those that the peer was sent before it. No other carrier can finish it.
     Delta(Span),
     /// The texts of one bundle that belong to another district's records.
     Addendum(crate::bodies::addenda::Address),
+    /// What the receiver's core of this span lacks of its segment.
+    Annex(Span),
 }
 
+/// One with no start and no bytes says only that the next load is being coded.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Piece {
     /// On the first piece: what it is, its length, and where in it this piece begins.

@@ -3,9 +3,11 @@
 //! A contact can end at any byte. Asks and their answers are small, and go first. Then summaries, then receipts,
 //! then bodies. `next_bulk` has that order, and the little that may jump it in an overloaded valley.
 
+mod annexes;
 mod blocked;
 mod bodies;
 mod carrying;
+mod deltas;
 pub(crate) mod drive_rounds;
 pub(crate) mod drives;
 pub(crate) mod false_bundles;
@@ -32,8 +34,10 @@ use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::UpdateId;
 
+use self::annexes::Annexes;
 use self::blocked::Unblocking;
 use self::bodies::Loading;
+pub(crate) use self::deltas::PastLinks;
 pub(crate) use self::memory_relay::{MemoryRelay, memory_allowance, segment_allowance};
 pub(crate) use self::pieces::Partials;
 use self::pieces::{Incoming, Outgoing};
@@ -54,7 +58,7 @@ use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, SyncMessage, Urgency};
 use crate::link::{Links, Shared};
 use crate::log::write_proofs::{Need, Pasts};
-use crate::log::{Base, Handed, Log, Opening};
+use crate::log::{Base, Deltas, Handed, Log, Opening};
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::sync::transit::{Elsewhere, Relaying, Transit};
 use crate::thin::neighbours;
@@ -141,8 +145,7 @@ pub(crate) struct Exchange {
     awaits_vector: bool,
     /// While this device follows the peer's log.
     following: Option<Following>,
-    /// How many deltas from the peer this device could not restore.
-    failed_deltas: u8,
+    deltas: Deltas,
     /// This device stopped following, for lack of this much room.
     paused: Option<u64>,
     /// The peer's versions of notices, once it has joined.
@@ -160,6 +163,7 @@ pub(crate) struct Exchange {
     overdue: bool,
     is_peer_overdue: bool,
     ration: Ration,
+    annexes: Annexes,
     loading: Loading,
     /// Writes that have no position, and that the peer should hold too.
     pub waiting_due: VecDeque<UpdateId>,
@@ -243,7 +247,7 @@ impl Exchange {
 
     /// The positions whose summaries the peer holds, or has let go of because they were safe.
     fn logged(&self) -> VersionVector {
-        if self.has_holes { VersionVector::default() } else { self.confirmed.clone() }
+        if self.has_holes { VersionVector::default() } else { self.annexes.before_cores(self.confirmed.clone()) }
     }
 
     /// The size of a message that has just been chosen, with the rest of the load that it begins.
@@ -274,6 +278,7 @@ impl Exchange {
     /// Whether the peer can be expected to have the whole segment with that position.
     fn peer_has_segment(&self, log: &Log, position: Position) -> bool {
         self.feeding.as_ref().map_or(&self.confirmed, Feeding::sent).has(position.into())
+            && !self.annexes.is_lacked(position)
             && log.segments_in(position.into()).any(|(offset, segment)| self.scope.sends_whole(offset, segment))
     }
 
@@ -400,10 +405,12 @@ impl Replica {
         let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
         let overdue = bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS;
         let is_rationed = bond == Bond::Far && self.districts.is_divided() && self.links[&id].affiliation.is_some();
+        let is_via_headquarters = self.links.peer(id).is_some_and(|peer| self.districts.is_via_headquarters(peer));
+        let model_bytes = self.exchanges.model_bytes_for(self.me.role, bond, bond == Bond::Thin || is_via_headquarters);
         let exchange = Exchange {
             bond,
             class: self.links.class(id),
-            is_via_headquarters: self.links.peer(id).is_some_and(|peer| self.districts.is_via_headquarters(peer)),
+            is_via_headquarters,
             hints_sent: HintsSent::default(),
             is_thrifty: false,
             has_new_asks: false,
@@ -419,7 +426,7 @@ impl Replica {
             feeding: None,
             awaits_vector: false,
             following: None,
-            failed_deltas: 0,
+            deltas: self.past_links.open(self.links.peer(id), model_bytes),
             paused: None,
             their_notices: None,
             notices_due: BTreeSet::new(),
@@ -432,6 +439,7 @@ impl Replica {
             overdue,
             is_peer_overdue: false,
             ration: if is_rationed { Ration::new(overdue) } else { Ration::lifted() },
+            annexes: Annexes::default(),
             loading: Loading::default(),
             waiting_due: VecDeque::new(),
             unplaced_listed: 0,
@@ -563,7 +571,9 @@ impl Replica {
             self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(1));
         }
         self.exchanges.invalidate_offers();
-        exchange.is_drained() && exchange.loading.backlog_bytes() == 0
+        let is_done = exchange.is_drained() && exchange.loading.backlog_bytes() == 0;
+        self.past_links.close(self.me.role, peer.map(|(device, _)| device), exchange);
+        is_done
     }
 
     pub(crate) fn trade(&mut self, id: LinkId, message: SyncMessage) -> Result<(), Fault> {
@@ -706,7 +716,11 @@ impl Replica {
                 self.sheltered.find(&self.gossip, &self.membership, &self.log);
                 let elsewhere = Elsewhere::new(holder, &self.membership, &self.gossip, &nothing);
                 let reached = |it: crate::custody::holdings::BodyRange| {
-                    elsewhere.reached(it, self.me.device, self.sheltered.has(it.span))
+                    elsewhere.reached(
+                        it,
+                        self.me.device,
+                        self.sheltered.has_segment(&self.gossip, &self.membership, it.span),
+                    )
                 };
                 let progress = crate::custody::copies::Progress::of(&*self.cx.disk, &self.log, writes, reached);
                 self.send_packed(id, SyncMessage::SecondCopyProgress(progress));
@@ -821,7 +835,8 @@ impl Replica {
             self.transit.review_custody(&Elsewhere::new(self.me.device, &self.membership, &self.gossip, logged));
             let allowance = self.budget().for_transit().total;
             if let Some(mut request) = self.transit.request(source, &self.log, allowance, self.cx.now) {
-                request.partial = self.partials.segments(Load::Relayed);
+                let partial = self.partials.segments(Load::Relayed).into_iter();
+                request.partial = partial.map(|(span, prefix)| (span, prefix.length)).collect();
                 self.exchanges.entry(id).and_modify(|exchange| exchange.has_asked_to_relay = true);
                 self.send(id, SyncMessage::Relay(request));
             }
@@ -839,6 +854,7 @@ impl Replica {
 
     /// Moves every exchange on, after whatever has happened.
     pub(crate) fn advance_exchanges(&mut self) {
+        self.seal_for_parked_vehicles();
         while self.me.role.is_vehicle()
             && let Some(id) = self.exchanges.next_turn(&mut self.cx, &mut self.links)
         {
@@ -868,7 +884,8 @@ impl Replica {
                 || self.exchanges.next_item(&self.log, id).is_some()
                 || self.exchanges[&id].next_in_transit(&self.transit).is_some()
                 || self.exchanges[&id].next_in_batch(&self.log, &self.batch).is_some()
-                || self.due_notice(id).is_some();
+                || self.due_notice(id).is_some()
+                || self.exchanges.has_annex_due(&self.log, id);
             let Some(exchange) =
                 self.exchanges.get_mut(&id).filter(|exchange| exchange.joined && exchange.knows_what_peer_has())
             else {
@@ -918,8 +935,8 @@ impl Replica {
 
     /// The next bulk for a link that has room. A transfer that has begun is always finished first.
     ///
-    /// An ordinary pass then sends whole writes that cannot wait for a segment, summaries, notices, writers' proofs, relayed
-    /// segments, and bodies, in that order. A few notices and the bodies that custody needs may go ahead of the summaries.
+    /// An ordinary pass then sends whole writes that cannot wait for a segment, summaries, notices, annexes, writers' proofs,
+    /// relayed segments, and bodies, in that order. A few notices and the bodies that custody needs may go ahead of the summaries.
     /// A rationed pass gives notices and other bodies only their ration, and a thin link sends them only after all summaries.
     pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
         let exchange =
@@ -999,6 +1016,7 @@ impl Replica {
         let first = if jumps_the_queue { self.next_load(id) } else { None };
         let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
         let backlog = backlog
+            .or_else(|| self.exchanges.next_annex(&*self.cx.disk, &self.log, id))
             .or_else(|| self.exchanges.say_drained(id))
             .or_else(|| self.exchanges.next_pasts(&*self.cx.disk, id));
         let backlog = backlog.or_else(|| {

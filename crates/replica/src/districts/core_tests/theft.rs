@@ -9,7 +9,7 @@ use floodline_record::{Timestamp, unpack};
 use super::*;
 use crate::Freight;
 use crate::link::fault::Fault;
-use crate::log::{Chain, Entry, Sealed, Segment, forks, may_vouch};
+use crate::log::{Chain, Entry, Form, Sealed, Segment, forks, may_vouch};
 use crate::storage::rows::{decode, encode};
 use crate::version::{Position, VersionVector};
 
@@ -43,7 +43,8 @@ fn one_device_alone_cannot_forge_an_update() {
     let packed = decode::<Sealed>(&forged).unwrap().packed;
     let altered = encode(&Sealed { packed, ..decode(&genuine).unwrap() });
     let (segment, whole) = first_segment(&bed, TOWN[0]);
-    let vouched: Sealed = decode(&segment.vouch(&whole, &bed.devices[TOWN[0]].enrolment, None).unwrap()).unwrap();
+    let vouched: Sealed =
+        decode(&segment.vouch(&whole, &bed.devices[TOWN[0]].enrolment, None, Form::Vouched).unwrap()).unwrap();
     let mut updates = unpack(&vouched.packed).unwrap();
     updates[0].changes.pop();
     let offered = encode(&Sealed { packed: floodline_record::pack_adaptive(&updates), ..vouched });
@@ -72,7 +73,11 @@ fn a_hub_cannot_have_a_write_shown_abroad_before_its_past() {
     let entry = Entry::sign(&hub.secret, Chain::default(), position.end(), VersionVector::default(), handed);
     let (_, whole) = Segment::seal_next(&[entry]);
     let segment = Segment::reopen(&whole).unwrap();
-    let core = segment.countersign(&segment.vouch(&whole, hub, None).unwrap(), &bed.devices[TRUNK[0]].enrolment);
+    let core = segment.countersign(
+        &segment.vouch(&whole, hub, None, Form::Vouched).unwrap(),
+        &bed.devices[TRUNK[0]].enrolment,
+        &bed.devices[TRUNK[0]].membership,
+    );
     let drive = [Freight::of_segment(position, core.unwrap())];
     bed.take_drive(TOWN[1], &drive, Source::Trusted);
     assert!(!has(&bed, TOWN[1], edit));
@@ -146,7 +151,11 @@ fn hide_behind_another_history(bed: &mut Testbed) -> RecordId {
     let entry = Entry::sign(&hub.secret, Chain::default(), position.end(), VersionVector::default(), handed);
     let (_, whole) = Segment::seal_next(&[entry]);
     let segment = Segment::reopen(&whole).unwrap();
-    let core = segment.countersign(&segment.vouch(&whole, hub, None).unwrap(), &bed.devices[TRUNK[1]].enrolment);
+    let core = segment.countersign(
+        &segment.vouch(&whole, hub, None, Form::Vouched).unwrap(),
+        &bed.devices[TRUNK[1]].enrolment,
+        &bed.devices[TRUNK[1]].membership,
+    );
     bed.take_drive(TOWN[1], &[Freight::of_segment(position, core.unwrap())], Source::Trusted);
     hidden
 }
