@@ -272,6 +272,14 @@ impl Index {
         }
     }
 
+    /// See [`bytes_to_take`].
+    pub fn bytes_to_take(&self, segment: &Segment, sealed: &[u8]) -> u64 {
+        match self.pooled {
+            Some(_) => sealed.len() as u64 + LEAST_BYTES * segment.updates.len() as u64,
+            None => bytes_to_take(segment, sealed, self.is_complete()),
+        }
+    }
+
     /// About the room that it needs for what the log already has.
     pub fn owed_bytes(&self) -> u64 {
         self.owed.0 + self.owed.1

@@ -65,6 +65,7 @@ impl Sealed {
     }
 }
 
+#[derive(Clone)]
 pub struct Segment {
     pub span: Span,
     pub needs: VersionVector,

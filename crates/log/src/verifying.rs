@@ -49,6 +49,11 @@ impl Segment {
         checks.recall(&[b"slice", bytes])
     }
 
+    /// Has `checks` count these bytes as verified, for a simulation that has itself made them of this segment.
+    pub fn remember(&self, bytes: &[u8], checks: &Checks) {
+        checks.remember(&[b"slice", bytes], self.clone());
+    }
+
     /// Opens a segment from a peer, all at once.
     pub fn verify(bytes: &[u8], membership: &Membership) -> Result<Arc<Self>, Fault> {
         Self::verify_decoded(bytes, None, membership)

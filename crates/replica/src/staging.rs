@@ -256,6 +256,11 @@ impl Staging {
         self.parts.iter().for_each(|part| pool.add(&Vec::from_iter(&part.segment.updates)));
     }
 
+    /// The devices that share `checks` then share the segments too, and need not decode them.
+    pub fn share_segments(&self, checks: &crate::Checks) {
+        self.parts.iter().for_each(|part| part.segment.remember(&part.sealed, checks));
+    }
+
     /// Writes and commits the rows that devices of that role start with alike, so that they can be copied or shared.
     pub fn fill_common(&self, role: Role, disk: &mut dyn Disk) {
         self.fill_log(disk, role, DeviceId::default());

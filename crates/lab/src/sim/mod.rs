@@ -49,6 +49,10 @@ fn devices(
     checks: Checks,
     equip: impl Fn(usize, &mut Simulated) + Sync,
 ) -> Result<Vec<Box<dyn Device>>, LabError> {
+    if settings.index_one_in.is_some() {
+        // The pool keeps their updates in memory anyway.
+        founding.staging.share_segments(&checks);
+    }
     let values = Arc::new(Values::default());
     let common: BTreeMap<_, _> =
         founding.specs.iter().map(|it| ((it.role, it.capacity_bytes), OnceLock::new())).collect();

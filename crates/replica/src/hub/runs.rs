@@ -69,6 +69,10 @@ impl Runs {
         self.changed.iter_mut().for_each(|changed| _ = changed.insert(device));
     }
 
+    pub fn note_change_to_all(&mut self) {
+        self.changed = None;
+    }
+
     /// The log has gained these updates. A stand-in or a part of some run's past may change any notice.
     pub fn note_updates<'a>(&mut self, mut updates: impl Iterator<Item = &'a Update>) {
         let matters = |it: &Update| {

@@ -1,13 +1,15 @@
 //! Writes that cannot be placed yet, and who else holds them meanwhile.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+mod queues;
+
+use std::collections::BTreeSet;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
+use self::queues::Queues;
 use super::runs::Runs;
 use super::whole_copies::Progress;
 use crate::bodies::{BodyStore, Bundle, Provenance};
@@ -46,11 +48,12 @@ const SPREAD_AFTER_IF_DIVIDED: Millis = Millis::hours(10 * 24);
 
 /// Whole writes that cannot be placed yet, because their writer has seen things that this log has not.
 pub(crate) struct Waiting {
-    writes: BTreeMap<UpdateId, Wait>,
-    /// Those that have a position.
-    placed: BTreeSet<UpdateId>,
-    /// The others, summed up.
+    writes: Queues,
+    /// Those that have no position, summed up.
     pub(super) runs: Runs,
+    /// Since the last tidying, some write has come to be among those, and some has ceased to be.
+    has_gained: bool,
+    has_lost: bool,
     /// Since the first tidying that found each without a position.
     unplaced_since: Waits<UpdateId>,
     /// How many have been taken in since this start.
@@ -109,19 +112,19 @@ impl Wait {
 
 impl Waiting {
     pub fn open(disk: &dyn Disk) -> Self {
-        let (writes, placed, runs) = Default::default();
+        let (writes, runs) = Default::default();
         let unplaced_since = Waits::open(disk, "dependencies");
-        let mut waiting = Self { writes, placed, runs, unplaced_since, taken: 0 };
+        let mut waiting = Self { writes, runs, has_gained: true, has_lost: false, unplaced_since, taken: 0 };
         disk.each(Table::Waiting, &[], |_, row: Row| waiting.remember(row));
         waiting
     }
 
     pub fn is_create(&self, id: UpdateId) -> bool {
-        self.writes.get(&id).is_some_and(|wait| wait.lane == Lane::Creates)
+        self.writes.get(id).is_some_and(|wait| wait.lane == Lane::Creates)
     }
 
     pub(super) fn is_first(&self, id: UpdateId) -> bool {
-        self.writes.get(&id).is_some_and(|wait| wait.is_first)
+        self.writes.get(id).is_some_and(|wait| wait.is_first)
     }
 
     pub fn has_unplaced(&self, id: UpdateId) -> bool {
@@ -129,7 +132,7 @@ impl Waiting {
     }
 
     fn unplaced_wait(&self, id: UpdateId) -> Option<&Wait> {
-        self.writes.get(&id).filter(|wait| wait.position.is_none())
+        self.writes.get(id).filter(|wait| wait.position.is_none())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -140,9 +143,9 @@ impl Waiting {
         let id = handed.write.update.id;
         self.forget(id);
         let wait = Wait { position, number: self.taken, ..Wait::of(&handed) };
-        match position {
-            Some(_) => _ = self.placed.insert(id),
-            None => self.runs.add(id, &wait),
+        if position.is_none() {
+            self.runs.add(id, &wait);
+            self.has_gained = true;
         }
         self.writes.insert(id, wait);
         self.taken += 1;
@@ -150,10 +153,10 @@ impl Waiting {
 
     /// Returns whether it was here.
     fn forget(&mut self, id: UpdateId) -> bool {
-        let Some(wait) = self.writes.remove(&id) else { return false };
-        match wait.position {
-            Some(_) => _ = self.placed.remove(&id),
-            None => self.runs.remove(id),
+        let Some(wait) = self.writes.remove(id) else { return false };
+        if wait.position.is_none() {
+            self.runs.remove(id);
+            self.has_lost = true;
         }
         true
     }
@@ -172,7 +175,7 @@ impl Waiting {
     }
 
     pub fn load(&self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {
-        self.writes.get(&id).and_then(|_| disk.load::<Row>(Table::Waiting, &id.to_key())).map(|row| row.handed)
+        self.writes.get(id).and_then(|_| disk.load::<Row>(Table::Waiting, &id.to_key())).map(|row| row.handed)
     }
 
     /// Returns whether it was here.
@@ -194,30 +197,20 @@ impl Waiting {
     /// The first of [`Self::unplaced`] that `is_ready`. A write is never ready before the log has its writer's earlier
     /// ones, so a backlog costs one look for each writer.
     pub(super) fn first_ready(&self, log: &Log, is_ready: impl Fn(UpdateId, &Wait) -> bool) -> Option<UpdateId> {
-        let mut writes = self.writes.range(..);
-        while let Some((&id, wait)) = writes.next() {
-            if wait.position.is_none() && wait.deferred_until.is_none() && is_ready(id, wait) {
-                return Some(id);
-            } else if !log.heads().has(id) {
-                writes = self.writes.range((Bound::Excluded(UpdateId { seq: u32::MAX, ..id }), Bound::Unbounded));
-            }
-        }
-        None
+        self.writes.next_in_turn(log.heads()).find(|&(id, wait)| is_ready(id, wait)).map(|(id, _)| id)
     }
 
     fn unplaced_or_deferred(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
-        self.writes.iter().filter(|(_, wait)| wait.position.is_none()).map(|(&id, wait)| (id, wait))
+        self.writes.unplaced(..)
     }
 
     pub(super) fn unplaced_by(&self, writer: Writer) -> impl DoubleEndedIterator<Item = (UpdateId, &Wait)> {
-        let its = self.writes.range(UpdateId { writer, seq: 0 }..=UpdateId { writer, seq: u32::MAX });
-        its.filter(|(_, wait)| wait.position.is_none()).map(|(&id, wait)| (id, wait))
+        self.writes.unplaced(UpdateId { writer, seq: 0 }..=UpdateId { writer, seq: u32::MAX })
     }
 
     pub(super) fn unplaced_from(&self, device: DeviceId) -> impl Iterator<Item = (UpdateId, &Wait)> {
-        let from = self.writes.range(UpdateId { writer: Writer { device, incarnation: 0 }, seq: 0 }..);
-        let its = from.take_while(move |(id, _)| id.writer.device == device);
-        its.filter(|(_, wait)| wait.position.is_none()).map(|(&id, wait)| (id, wait))
+        let end = |incarnation, seq| UpdateId { writer: Writer { device, incarnation }, seq };
+        self.writes.unplaced(end(0, 0)..=end(u32::MAX, u32::MAX))
     }
 
     pub fn unplaced_ids(&self) -> impl Iterator<Item = UpdateId> {
@@ -225,21 +218,24 @@ impl Waiting {
     }
 
     pub fn note_time(&mut self, cx: &mut Context) {
-        self.unplaced_since.keep_only(cx, Vec::from_iter(self.unplaced_ids()));
-        // A run still names the pasts of its writes that have been given positions elsewhere.
-        self.runs = Runs::default();
-        self.writes.iter().filter(|(_, wait)| wait.position.is_none()).for_each(|(&id, wait)| self.runs.add(id, wait));
-        for wait in self.writes.values_mut() {
-            if wait.deferred_until.take_if(|until| *until <= cx.now).is_some() {
-                cx.timers.set(Timer::Review, cx.now);
-            }
+        let (has_gained, has_lost) = (std::mem::take(&mut self.has_gained), std::mem::take(&mut self.has_lost));
+        if has_gained || has_lost {
+            self.unplaced_since.keep_only(cx, Vec::from_iter(self.unplaced_ids()));
+        }
+        if has_lost {
+            // A run still names the pasts of its writes that have been given positions elsewhere.
+            self.runs = Runs::default();
+            self.writes.unplaced(..).for_each(|(id, wait)| self.runs.add(id, wait));
+        }
+        self.runs.note_change_to_all();
+        if self.writes.end_deferrals(cx.now) {
+            cx.timers.set(Timer::Review, cx.now);
         }
     }
 
     /// Defers each carried write that the log has, unless it is deferred already.
     pub(super) fn defer_shown(&mut self, log: &Log, until: Millis) {
-        let shown = self.writes.iter_mut().filter(|(id, wait)| wait.deliveries.is_some() && log.heads().has(**id));
-        shown.for_each(|(_, wait)| _ = wait.deferred_until.get_or_insert(until));
+        self.writes.defer_within(log.heads(), until);
     }
 
     pub fn count_taken(&self) -> u64 {
@@ -264,29 +260,30 @@ impl Waiting {
                 None => is_old || !is_sparing || wait.carriers < COPIES - 1,
             }
         };
-        self.unplaced_or_deferred().filter(move |&(id, wait)| wait.number >= from && is_due(id, wait)).map(|(id, _)| id)
+        let due = self.writes.arrived_since(from).filter(|&(id, wait)| is_due(id, wait));
+        BTreeSet::from_iter(due.map(|(id, _)| id)).into_iter()
     }
 
     pub fn note_carried(&mut self, id: UpdateId) {
-        self.writes.entry(id).and_modify(|wait| wait.deliveries = Some(0));
+        self.writes.change(id, |wait| wait.deliveries = Some(0));
     }
 
     pub fn note_delivered(&mut self, id: UpdateId) {
-        if let Some(wait) = self.writes.get_mut(&id) {
+        self.writes.change(id, |wait| {
             wait.deliveries = wait.deliveries.map(|deliveries| deliveries + 1);
             wait.carriers += 1;
-        }
+        });
     }
 
     pub(super) fn is_carried(&self, id: UpdateId) -> bool {
-        self.writes.get(&id).is_some_and(|wait| wait.deliveries.is_some())
+        self.writes.get(id).is_some_and(|wait| wait.deliveries.is_some())
     }
 
     /// As many of these as one contact can spare the time for.
     pub fn first_few(&self, mut writes: Vec<UpdateId>) -> Vec<UpdateId> {
         let mut bytes = 0;
         writes.retain(|id| {
-            let Some(wait) = self.writes.get(id).filter(|_| bytes < MAX_PASSED_BYTES) else { return false };
+            let Some(wait) = self.writes.get(*id).filter(|_| bytes < MAX_PASSED_BYTES) else { return false };
             bytes += wait.bytes;
             true
         });
@@ -295,14 +292,15 @@ impl Waiting {
 
     /// The writes that some hub has placed since.
     pub fn placed(&self) -> impl Iterator<Item = (UpdateId, BodyRange)> {
-        let waits = self.placed.iter().map(|&id| (id, &self.writes[&id]));
-        waits.filter_map(|(id, wait)| Some((id, BodyRange { lane: wait.lane, span: wait.position?.into() })))
+        self.writes
+            .placed()
+            .filter_map(|(id, wait)| Some((id, BodyRange { lane: wait.lane, span: wait.position?.into() })))
     }
 
     /// The room that a keeper gets back by taking this segment, which has the whole of any write with no body.
     pub fn bytes_replaced_by(&self, disk: &dyn Disk, segment: &Segment) -> u64 {
         let replaced = segment.camp_positions().zip(&segment.updates).filter(|&(position, update)| {
-            update.body.is_none() && self.writes.get(&update.id).is_some_and(|wait| wait.position == Some(position))
+            update.body.is_none() && self.writes.get(update.id).is_some_and(|wait| wait.position == Some(position))
         });
         replaced
             .filter_map(|(_, update)| disk.get(Table::Waiting, &update.id.to_key()))
@@ -463,7 +461,7 @@ impl Replica {
 
     /// The hub lacks these, or knows of nobody who holds them, so any that are kept here need a position from it.
     pub(crate) fn hand_in_waiting(&mut self, writes: &[UpdateId]) {
-        let last_copies = Vec::from_iter(writes.iter().copied().filter(|id| self.waiting.writes.contains_key(id)));
+        let last_copies = Vec::from_iter(writes.iter().copied().filter(|&id| self.waiting.writes.get(id).is_some()));
         for &id in &last_copies {
             if !self.waiting.has_unplaced(id) {
                 self.waiting.note_placed(&mut *self.cx.disk, id, None);
@@ -553,9 +551,50 @@ mod tests {
     use floodline_fleet::Role::{Handheld, Truck};
     use serde_json::json;
 
+    use crate::hub::intake;
     use crate::link::LOCAL;
     use crate::member::Outbox;
     use crate::testbed::{Testbed, noise};
+    use crate::{Millis, Replica};
+
+    /// How many waiting writes a truck looks at for each event, while it carries `count` that a core has shown, and as many
+    /// that still lack their past.
+    fn looks_beside_a_backlog(count: usize) -> [usize; 4] {
+        let (writer, truck) = (0, 1);
+        let mut bed = Testbed::new(&[Handheld, Truck]);
+        let write = |bed: &mut Testbed| {
+            let (id, phone) = (bed.create(writer, json!({"age": 7})), &bed.devices[writer]);
+            phone.outbox.handed(&*phone.cx.disk, id).unwrap()
+        };
+        let shown = Vec::from_iter((0..count).map(|_| write(&mut bed)));
+        bed.meet(truck, writer);
+        let stuck = Vec::from_iter((0..=count).map(|_| write(&mut bed)));
+        let Replica { waiting, cx, log, .. } = &mut bed.devices[truck];
+        for handed in shown.into_iter().chain(stuck.into_iter().skip(1)) {
+            let id = handed.write.update.id;
+            waiting.put(&mut *cx.disk, handed, None);
+            waiting.note_carried(id);
+        }
+        let until = cx.now + Millis::hours(24);
+        waiting.defer_shown(log, until);
+        waiting.note_time(cx);
+        assert_eq!((waiting.unplaced().count(), waiting.unplaced_ids().count()), (count, 2 * count));
+
+        waiting.writes.looks.take();
+        assert_eq!(waiting.first_ready(log, |id, wait| intake::has_past_of(log, id, wait)), None);
+        let for_an_entry = waiting.writes.looks.take();
+        waiting.defer_shown(log, until);
+        let for_a_core = waiting.writes.looks.take();
+        assert_eq!(waiting.to_be_carried(waiting.count_taken() - 1, true, true, cx.elapsed()).count(), 1);
+        let for_an_arrival = waiting.writes.looks.take();
+        waiting.note_time(cx);
+        [for_an_entry, for_a_core, for_an_arrival, waiting.writes.looks.take()]
+    }
+
+    #[test]
+    fn an_entry_a_core_an_arrival_and_a_tidying_cost_no_more_beside_ten_times_the_backlog() {
+        assert_eq!([20, 200].map(looks_beside_a_backlog), [[1, 1, 1, 0]; 2]);
+    }
 
     #[test]
     fn a_hub_stops_sending_a_truck_the_waiting_writes_that_it_keeps() {

@@ -610,7 +610,7 @@ impl Replica {
             }
             self.seal_all();
         }
-        let mut on_disk = floodline_index::bytes_to_take(segment, bytes, self.log.index().is_complete());
+        let mut on_disk = self.log.index().bytes_to_take(segment, bytes);
         if self.keeper && self.is_full() && segment.cut.is_empty() && self.fits(Use::Pasts, on_disk) {
             on_disk = on_disk.saturating_sub(self.waiting.bytes_replaced_by(&*self.cx.disk, segment));
         }
