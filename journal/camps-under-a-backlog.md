@@ -69,6 +69,30 @@ Its profile is then flat: 18% is coding summaries, 14% matching names, 9% lookin
   `a_hub_goes_on_placing_writes_until_it_has_them_all` failed. That rule, and sealing early for keepers that are far behind, now apply only beyond eight writers.
 - **Not following a member's log until its turn** needs no pause. But the member then says that it has sent everything, and the hub asks for its writes again.
 
+## When people move
+
+`fork --draft` and `fork --migrate` no longer stall in their first days. The waiting writes still walked their whole backlog for four things, and now keep a queue for each (`hub/waiting/queues.rs`).
+A test holds each to one look for each writer. The shares are from before that change, which was not timed.
+
+| walk | share |
+| --- | --- |
+| Each tidying summed up every waiting write again | 3.7% of `--draft`, to hour 54 |
+| Each placed write looked through all those that were deferred | 1.6% of the same |
+| Each core looked for the carried writes that it shows | 1.1% of `--migrate`, in hour 51 |
+| Each arrival listed every write for a carrier | Not seen apart |
+
+**`fork --migrate` still misses its 1,500 CPU seconds.** Its writes took about 2,600, and we stopped it at hour 186 of 336, after 3,500 and 14 GB. Neither run has been played to its end, or checked.
+Over that whole run, coding and decoding segments and cores was 12%. Near hour 160, most of the time went to walks of all the bundles that are not yet lasting:
+
+| walk | share |
+| --- | --- |
+| `offers_for`, which weighs every bundle for each new link and after each tidying | 28% |
+| Eviction, with the storing of bundles. Phones seem to take and evict the same ones | 11% |
+| `exports::unsettled` | 7% |
+| `pledged_volumes` | 5% |
+
+The next step is to keep each bundle's standing in the store, and change it when a receipt does.
+
 ## What is still so
 
 - [A camp of 200 that loses its laptop in the middle of a backlog](bugs/crowd-loses-its-laptop-under-a-backlog.md) can take many minutes.
