@@ -118,6 +118,8 @@ pub struct BodyStore {
     held: Holdings,
     /// Streams of which more is held than when `take_grown` was last called.
     grown: BTreeSet<Stream>,
+    /// The bodies that have come, by whatever way, since `take_gained` was last called.
+    gained: Vec<(Position, UpdateId)>,
     pub arrivals: Arrivals,
     /// Heavy bundles of edits, whose remains are about to be made.
     pub rested: Vec<BodyRange>,
@@ -207,12 +209,17 @@ impl BodyStore {
         std::mem::take(&mut self.grown)
     }
 
+    pub fn take_gained(&mut self) -> Vec<(Position, UpdateId)> {
+        std::mem::take(&mut self.gained)
+    }
+
     /// The log has gained a loose entry, with its body.
     pub fn note_loose(&mut self, disk: &mut dyn Disk, entry: &Entry) {
         let update = &entry.write.update;
         if update.body.is_some() {
             disk.save(Table::BodyIndex, &update.id.to_key(), &(Lane::of(update), entry.position));
             self.arrivals.note(update.id);
+            self.gained.push((entry.position, update.id));
         }
         BodyRange::both(entry.position).into_iter().for_each(|body_range| self.held.insert(body_range));
         self.grown.insert(entry.position.stream);
@@ -271,6 +278,7 @@ impl BodyStore {
     ) {
         for &(n, id) in bodies {
             self.arrivals.note(id);
+            self.gained.push((Position { stream: body_range.span.stream, n }, id));
             disk.save(
                 Table::BodyIndex,
                 &id.to_key(),
