@@ -28,6 +28,11 @@ Those are release programs of `c3f2551` on one core of a busy AMD EPYC. A handhe
 | Count signatures and decodings where they happen | Those are inside the checks that devices share, so the counts would depend on which thread came first |
 | Charge for each row read | Sending a segment and decoding it read the same row, and differ about seventyfold |
 
+## Results
+
+On the `brook` scenario every find took the same time to a tenth of an hour at each percentile, and `check` passed. Its busiest handheld was charged 30 s in six days, and its busiest shelter 9 s.
+No larger scenario has been played to its end with the flag, and it has not been compared with real processes under a backlog.
+
 ## What it leaves out
 
 - A real truck or shelter reads 64 MB ahead, and works on other threads. A simulated one does neither, so its passes are pessimistic.

@@ -62,10 +62,15 @@ Each is one run on a machine with two to five times as many busy threads as core
 | Its p95 over the limit, and hours late | 1.174, 33.6 | 1.175, 33.9 |
 | Its p95 to open a probe | 202.7 h | 202.7 h |
 | Its pushed bytes | 80.7 MB | 66.7 MB |
+| Its `check` | Passes | **Fails**, for one record of 4,931 |
 | Its CPU and memory | 1,714 s and 6.8 GB | 927 s and 3.7 GB |
 | Two small districts with `--faults` and phones of 2 MB | 516 finds, and `check` passes | The same 516, each within a minute, and `check` passes |
 
 The full run of `fork` was of a commit from before the changes above and the faster name index, so its CPU time is not the flag's gain alone.
+
+**That failure has not been traced.** The sighting `267-e63746d8-678` was made 17 minutes before the writes ended, and never edited. The lab saw every body reach three shelters' disks,
+but in the end this one read as whole at only two, which breaks `WholeAtThree`. It may be a fault of the pool, or one of the product's that the run's other timing exposed.
+The run was `sim` of `fork` with seed 1 and `--index-one-in 20`, at `1fb637f3`.
 
 **What differs.** People make no searches at pooled devices, so their writes have shorter pasts. A pooled shelter's find is timed by a read, which shows that the sighting has
 arrived and not that a search ranks it. Fewer bodies are pushed, probably because each name is weighed among all the reports of the run. A pooled phone has more room, and never lacks a record.
@@ -73,7 +78,8 @@ A pooled record is merged without its log's advice, which matters only for stand
 
 ## What stops it now
 
-**`fork` does not reach 500 seconds, even pooled.** Its pooled profile is flat, and is the camps' own work: reading a roster before each edit is 10%, tidying 9%, coding 6%, signing 5% and writing 5%.
+**`fork` does not reach 500 seconds, even pooled.** On another machine, a full run fell from 2,352 CPU seconds to 1,532, with the first four changes above, the faster name index,
+and changes to coding and passes. Its pooled profile is flat, and is the camps' own work: reading a roster before each edit is 10%, tidying 9%, coding 6%, signing 5% and writing 5%.
 That comes to over 4 ms for each write, whatever the number of shelters.
 
 **The province has not been played.** By extrapolation it needs about 300,000 CPU seconds. Its 7,400 logs still each look at each of 12.6 million updates, at about 1.7 µs in `fork`'s profile,
