@@ -81,7 +81,7 @@ A test holds each to one look for each writer. The shares are from before that c
 | Each core looked for the carried writes that it shows | 1.1% of `--migrate`, in hour 51 |
 | Each arrival listed every write for a carrier | Not seen apart |
 
-**`fork --migrate` still misses its 1,500 CPU seconds.** Its writes took about 2,600, and we stopped it at hour 186 of 336, after 3,500 and 14 GB. It has not been played to its end. `--draft` has, on another machine and before the queues, in 3,340 CPU seconds. Neither has been checked.
+**`fork --migrate` still misses its 1,500 CPU seconds.** Its writes took about 2,600, and we stopped it at hour 186 of 336, after 3,500 and 14 GB. It has not been played to its end. `--draft` has, before the queues, in 3,340 CPU seconds. Neither has been checked.
 Over that whole run, coding and decoding segments and cores was 12%. Near hour 160, most of the time went to walks of all the bundles that are not yet lasting:
 
 | walk | share |

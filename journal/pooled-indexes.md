@@ -78,7 +78,7 @@ A pooled record is merged without its log's advice, which matters only for stand
 
 ## What stops it now
 
-**`fork` does not reach 500 seconds, even pooled.** On another machine, a full run fell from 2,352 CPU seconds to 1,532, with the first four changes above, the faster name index,
+**`fork` does not reach 500 seconds, even pooled.** In one run each, elsewhere and not alternated, a full run took 2,352 CPU seconds before and 1,532 after, with the first four changes above, the faster name index,
 and changes to coding and passes. Its pooled profile is flat, and is the camps' own work: reading a roster before each edit is 10%, tidying 9%, coding 6%, signing 5% and writing 5%.
 That comes to over 4 ms for each write, whatever the number of shelters.
 
