@@ -15,9 +15,11 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Build and test times](build-and-test-times.md)
 - [Camps under a backlog](camps-under-a-backlog.md)
 - [A handheld that has shown what no log has](carrying-on.md)
+- [Charging simulated devices for computing](charging-for-computing.md)
 - [Changes to the fault tests, reviewed](checker-reviews.md)
 - [Checking the promises](checking-the-promises.md)
 - [Comparing names part by part](comparing-names.md)
+- [Fewer segments, and cores first at home](cores-first.md)
 - [Cores replace editions](cores.md)
 - [What the fixes between `0d8df1a` and `d0c3401` cost](costs-of-the-first-fixes.md)
 - [CPU in a valley and in a storm](cpu-in-a-storm.md)
@@ -64,6 +66,8 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Phones that return together](phones-that-return-together.md)
 - [A place's camp, and the time of a sighting](places-and-times.md)
 - [Running on phones and on Windows](platforms.md)
+- [Pooled indexes, and what a simulated write costs](pooled-indexes.md)
+- [Priming the coder](priming-the-coder.md)
 - [What we took from earlier systems](prior-work.md)
 - [The promises, again](promises-again.md)
 - [An independent check of the promises, in three districts](promises-in-three-districts.md)

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-939 are fixed and 47 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
+940 are fixed and 47 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -77,6 +77,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A doubt dropped the warning of a mark](a-doubt-dropped-the-warning-of-a-mark.md)
 - [A visitor's draft lost its camp or its date, and could be accepted twice](a-draft-lost-its-camp-and-its-date.md)
 - [A guessed age uncovered her other name](a-guessed-age-uncovered-her-other-name.md)
+- [A receipt for a later position was counted as a whole copy of a segment](a-later-receipt-counted-as-a-whole-copy.md)
 - [A list of people with a column "Deceased" is doubled or disputed after an upgrade](a-list-with-deaths-is-doubled-after-an-upgrade.md)
 - [A guest who is listed as here gives way to a sighting from before the list](a-listed-guest-gives-way-to-an-older-sighting.md)
 - [A long guest escaped age and sex](a-long-guest-escaped-age-and-sex.md)
