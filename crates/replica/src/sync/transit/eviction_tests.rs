@@ -189,9 +189,10 @@ fn a_segment_in_memory_stays_until_three_other_devices_have_it() {
     carrier.transit.allow_in_memory(100);
     assert!(carrier.offer_segment(body_range(1).span) && carrier.offer_segment(body_range(2).span));
     assert!(!carrier.offer_segment(body_range(3).span));
-    for shelter in SHELTERS {
-        assert!(carrier.transit.segment(&*carrier.cx.disk, body_range(2).span).is_some());
-        carrier.hear_receipt(shelter, body_range(2));
+    // Receipts for the second do not free the first, of which those shelters may have only the core.
+    for (n, shelter) in [2, 1].into_iter().flat_map(|n| SHELTERS.map(|shelter| (n, shelter))) {
+        assert!(carrier.transit.segment(&*carrier.cx.disk, body_range(n).span).is_some());
+        carrier.hear_receipt(shelter, body_range(n));
         let logged = VersionVector::default();
         carrier.transit.review_custody(&Elsewhere::new(carrier.id(0), &carrier.membership, &carrier.gossip, &logged));
         carrier.transit.review(&mut *carrier.cx.disk, &Log::default(), KEEP_FOR + KEEP_FOR, |_| true);
