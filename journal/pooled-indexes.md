@@ -68,9 +68,8 @@ Each is one run on a machine with two to five times as many busy threads as core
 
 The full run of `fork` was of a commit from before the changes above and the faster name index, so its CPU time is not the flag's gain alone.
 
-**That failure has not been traced.** The sighting `267-e63746d8-678` was made 17 minutes before the writes ended, and never edited. The lab saw every body reach three shelters' disks,
-but in the end this one read as whole at only two, which breaks `WholeAtThree`. It may be a fault of the pool, or one of the product's that the run's other timing exposed.
-The run was `sim` of `fork` with seed 1 and `--index-one-in 20`, at `1fb637f3`.
+**That failure was the lab's.** At the end, pooled shelters read each probe, while an indexed one only searched for it. The checker counts the shelters whose last reads show a record whole.
+One probe's third holder was the indexed shelter, which had shown it whole in hour 130 and was not asked again. Every shelter of a pooled run now reads the probes at the end. `fork` has not been played again since.
 
 **What differs.** People make no searches at pooled devices, so their writes have shorter pasts. A pooled shelter's find is timed by a read, which shows that the sighting has
 arrived and not that a search ranks it. Fewer bodies are pushed, probably because each name is weighed among all the reports of the run. A pooled phone has more room, and never lacks a record.

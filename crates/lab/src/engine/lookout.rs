@@ -192,10 +192,13 @@ impl Island<'_> {
     /// At the scenario's end, for each probe that was found here.
     pub fn search_again(&mut self, slot: Slot) {
         let arrivals = self.stations[slot].tally.arrivals.iter().filter(|(_, arrival)| arrival.rank.is_some());
-        let is_pooled = self.stations[slot].tally.is_pooled;
-        let step = if is_pooled { Step::ReadAtEnd } else { Step::SearchAtEnd { limit: FIRST_LIMIT } };
+        let station = &self.stations[slot];
+        // The checker counts the shelters that show a record whole at the end, so if any of them reads it then, all must.
+        let at_shelter = station.lookout.as_ref().is_some_and(|lookout| lookout.at_shelter);
+        let read = (at_shelter && self.shared.settings.index_one_in.is_some()).then_some(Step::ReadAtEnd);
+        let search = (!station.tally.is_pooled).then_some(Step::SearchAtEnd { limit: FIRST_LIMIT });
         for watch in arrivals.map(|(&watch, _)| watch).collect::<Vec<_>>() {
-            self.look(slot, Look { watch, step });
+            read.into_iter().chain(search).for_each(|step| self.look(slot, Look { watch, step }));
         }
     }
 
@@ -261,7 +264,7 @@ impl Island<'_> {
                 }
             }
             (Step::ReadAtEnd, Some(Reply::Reading(reading)), Some(probe)) => {
-                arrival.at_end = reading.view().is_some_and(|view| is_shown(view, probe));
+                arrival.at_end |= station.tally.is_pooled && reading.view().is_some_and(|view| is_shown(view, probe));
             }
             (Step::SearchAtEnd { limit }, Some(Reply::Found(found)), Some(probe)) => {
                 arrival.at_end = rank(&found, record, probe, lookout.at_shelter).is_some();
