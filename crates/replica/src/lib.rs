@@ -221,6 +221,7 @@ pub struct Replica {
     inboxes: Vec<link::Inbox>,
     exchanges: Exchanges,
     handovers: Handovers,
+    past_links: sync::PastLinks,
     partials: Partials,
     batch: Batch,
     hints: headquarters::Hints,
@@ -330,6 +331,7 @@ impl Replica {
             repeating: Repeating::default(),
             exchanges: Exchanges::default(),
             handovers: Handovers::default(),
+            past_links: Default::default(),
             partials: Partials::default(),
             memory_relay: MemoryRelay::default(),
             unbundled: Unbundled::default(),
@@ -409,7 +411,6 @@ impl Replica {
         self.districts.review_scoping_soon(&mut self.cx);
         self.announce_self();
         self.fold_soon();
-        self.log.relearn_deltas_soon(&mut self.cx);
         if self.me.role.is_vehicle() {
             self.attach(Some(LOCAL));
             self.took_office();
@@ -550,7 +551,6 @@ impl Replica {
             signer!(self).give_receipts(&mut self.cx, &mut self.links, &self.exchanges, grown);
             self.send_evidence();
             self.release_held_back();
-            self.log.follow_map(&mut self.cx, &self.membership);
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
             self.scoping.note_gained(&mut self.cx, around, self.body_store.take_gained());
             if !self.is_read_only {
@@ -641,7 +641,6 @@ impl Replica {
                 }
             }
             Timer::Lag => self.review_past(),
-            Timer::RelearnDeltas => self.log.relearn_deltas(&mut self.cx),
             Timer::HealthCheck => self.health_check(),
             Timer::PresenceCheck => self.end_presence_check(),
             Timer::Copies => self.review_copies(),
