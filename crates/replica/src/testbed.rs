@@ -338,6 +338,11 @@ impl Testbed {
     /// Opens a link that carries bytes at every step.
     pub fn stay_linked(&mut self, dialler: usize, other: usize) {
         let contact = self.connect(dialler, other);
+        self.keep_carrying(contact);
+    }
+
+    /// From now on the link carries bytes at every step, and either end may hang up.
+    pub fn keep_carrying(&mut self, contact: Contact) {
         self.thin.push(contact);
     }
 

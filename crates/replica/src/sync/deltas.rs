@@ -40,7 +40,10 @@ impl PastLinks {
     /// Keeps the models where bytes are scarce: after a contact that ended before its summaries did, and on a paced link.
     pub(super) fn close(&mut self, role: Role, peer: Option<DeviceId>, exchange: Exchange) {
         let is_scarce = !exchange.is_drained() || exchange.is_paced();
-        let kept = exchange.deltas.close(is_scarce);
+        self.keep(role, peer, exchange.deltas.close(is_scarce));
+    }
+
+    fn keep(&mut self, role: Role, peer: Option<DeviceId>, kept: KeptModels) {
         let Some(peer) = peer.filter(|_| kept.bytes() > 0) else { return };
         self.0.retain(|(device, _)| *device != peer);
         self.0.push_front((peer, kept));
@@ -64,5 +67,49 @@ impl Exchanges {
         };
         let users = |tier: &Tier| self.values().filter(|it| it.deltas.model_bytes() == tier.bytes).count();
         tiers.iter().find(|tier| users(tier) < tier.links).map_or(0, |tier| tier.bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_disk::Table;
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use serde_json::json;
+
+    use super::*;
+    use crate::testbed::Testbed;
+    use crate::{Millis, Workers};
+
+    #[test]
+    fn the_oldest_kept_models_make_way_at_the_budget() {
+        let mut bed = Testbed::new(&[Shelter]);
+        bed.create(0, json!({"name": "Ana Ruiz"}));
+        bed.devices[0].seal_all();
+        let (device, mut past_links) = (&bed.devices[0], PastLinks::default());
+        let (offset, item) = device.log.items_from(0).next().unwrap();
+        let stored = device.cx.disk.get(Table::Segments, &offset.to_be_bytes()).unwrap();
+        for peer in 0..30 {
+            let mut deltas = Deltas::new(HANDHELD.bytes, KeptModels::default());
+            deltas.take_terms(&deltas.terms());
+            (0..2).for_each(|_| {
+                _ = deltas.send((&device.log.checks, &Workers::default()), item.span, stored.clone(), false)
+            });
+            past_links.keep(Handheld, Some(DeviceId(peer)), deltas.close(true));
+            assert_eq!(past_links.0[0].0, DeviceId(peer));
+            assert!(past_links.0.iter().map(|(_, kept)| kept.bytes()).sum::<usize>() <= KEPT_ON_A_HANDHELD);
+        }
+        assert!((2..30).contains(&past_links.0.len()));
+    }
+
+    #[test]
+    fn a_handheld_has_models_for_only_two_links_and_its_others_still_bring_news() {
+        let mut bed = Testbed::new(&[Handheld, Shelter, Shelter, Shelter, Shelter]);
+        let records = [1, 2, 3, 4].map(|shelter| bed.create(shelter, json!({"name": "Ana Ruiz"})));
+        bed.wait(Millis::seconds(40));
+        (1..5).for_each(|shelter| bed.stay_linked(shelter, 0));
+        bed.wait(Millis::seconds(5));
+        let phone = &bed.devices[0];
+        assert_eq!(phone.exchanges.values().map(|it| it.deltas.model_bytes()).sum::<usize>(), 2 * HANDHELD.bytes);
+        assert!(records.iter().all(|&record| phone.log.heads().has(record)));
     }
 }

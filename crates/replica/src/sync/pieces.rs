@@ -373,6 +373,37 @@ mod tests {
     }
 
     #[test]
+    fn a_changed_delta_stores_nothing_false_and_the_next_contact_delivers() {
+        // These are in the delta's header, in the hub's signature, in the writer's, and in the coded updates.
+        for at in [0, 50, 120, 400] {
+            let mut bed = Testbed::new(&[Shelter, Truck]);
+            for segment in 0..4 {
+                bed.create(0, (0..400).map(|n| (format!("f/{n}"), noise(1000 * segment + n, 40))).collect());
+                bed.devices[0].seal_all();
+            }
+            let contact = bed.connect(1, 0);
+            bed.keep_carrying(contact);
+            let span = (0..1000).find_map(|_| {
+                bed.wait(crate::Millis(10));
+                let incoming = bed.devices[1].exchanges.values_mut().next()?.incoming.as_mut()?;
+                let Load::Delta(span) = incoming.load else { return None };
+                *incoming.bytes.get_mut(at)? ^= 0x41;
+                Some(span)
+            });
+            bed.wait(crate::Millis::seconds(5));
+            assert!(!bed.devices[1].log.vector().has(span.expect("no delta came")), "byte {at}");
+            bed.cut(contact);
+            bed.meet(1, 0);
+            let [sent, stored] = [0, 1].map(|device| {
+                let device = &bed.devices[device];
+                let row = |(at, _): (u64, _)| device.cx.disk.get(floodline_disk::Table::Segments, &at.to_be_bytes());
+                Vec::from_iter(device.log.items_from(0).map(row))
+            });
+            assert!(sent == stored, "byte {at}");
+        }
+    }
+
+    #[test]
     fn a_load_whose_start_was_compressed_otherwise_is_sent_again_in_the_same_contact() {
         let (is_segment, is_bundle) = (|load| matches!(load, Load::Segment(_)), |load| matches!(load, Load::Bundle(_)));
         resume_after(is_segment, |partial| partial.bytes[500..].fill(7));
