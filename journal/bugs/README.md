@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-939 are fixed and 47 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
+940 are fixed and 47 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -77,6 +77,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A doubt dropped the warning of a mark](a-doubt-dropped-the-warning-of-a-mark.md)
 - [A visitor's draft lost its camp or its date, and could be accepted twice](a-draft-lost-its-camp-and-its-date.md)
 - [A guessed age uncovered her other name](a-guessed-age-uncovered-her-other-name.md)
+- [A receipt for a later position was counted as a whole copy of a segment](a-later-receipt-counted-as-a-whole-copy.md)
 - [A list of people with a column "Deceased" is doubled or disputed after an upgrade](a-list-with-deaths-is-doubled-after-an-upgrade.md)
 - [A guest who is listed as here gives way to a sighting from before the list](a-listed-guest-gives-way-to-an-older-sighting.md)
 - [A long guest escaped age and sex](a-long-guest-escaped-age-and-sex.md)
@@ -475,6 +476,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A message was read in "South", and unread in "South camp"](message-is-read-and-unread.md)
 - [One camp's receipt silenced a message in another](message-read-elsewhere-is-never-shown.md)
 - [The list of the missing was wrong in both directions](missing-list-is-wrong.md)
+- [A shelter that changed district never asked for the rest of a record](moved-shelter-never-completes-a-record.md)
 - [A stock that is moved beside the same item is taken for its twin](moved-stock-is-taken-for-a-twin.md)
 - [Names had no normal form](names-had-no-normal-form.md)
 - [An import leaves out the namesake of a guest who has left](namesake-of-a-departed-guest-is-left-out.md)
@@ -590,7 +592,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A planned departure with no year checked a guest out](planned-departure-checks-out.md)
 - [A wiped phone in a new district cannot release a lasting record](posted-phone-cannot-release.md)
 - [A posted phone's status did not name the news that it waited for](posted-phone-is-not-told-what-it-awaits.md)
-- [The third holder of a posted phone's text never asked for the rest of its record](posted-phones-text-is-never-completed.md)
 - [A phone in a new district cannot give out its own text](posted-writer-cannot-give-its-text.md)
 - ["Do not disclose" lapsed with no attacker](protection-is-narrower-than-matching.md)
 - [A stolen publisher alone can hide an edition](publisher-alone-hides-an-edition.md)

@@ -67,6 +67,7 @@ impl Sealed {
     }
 }
 
+#[derive(Clone)]
 pub struct Segment {
     pub span: Span,
     pub needs: VersionVector,
