@@ -61,7 +61,7 @@ The last row keeps every model. The product keeps one only from a pair's first f
 | A count in place of a hash in each continued batch | Bytes a delta, by construction | 11 | 4 |
 | Leaving out a delta's span, its chain's start and its needs' streams | Not measured alone. We estimate 36 of a core's 212 fixed bytes | | |
 
-Together with [fewer segments and cores first](cores-first.md), `fork` seed 1 came to 1.019 and 8.0 hours. That run had only the first and third of these changes.
+Together with [fewer segments and cores first](cores-first.md), `fork` seed 1 came to 1.019 and 8.0 hours. That run neither kept a pair's model nor shortened a delta's fixed part.
 
 **A wrong guess.** The batches have no device notes, since no device writes them. In the trace, a bed move's note took a tenth of all coded bytes: it repeats the guest's key, and the time and id of a check-in that the model had already seen.
 Measure a coder on what devices really send. The traces and replays were made by throwaway programs, which are not kept.
