@@ -884,3 +884,64 @@ This review is model-made, by reading only.
 | --- | --- | --- |
 | `a_held_back_write_crosses_each_link_once_though_every_member_joins_again` bounds the bytes of each earlier holder, and no longer those of the whole camp (`8c0648a7`) | **WEAKER** than its first form in `918e07c2`, and the commit gives no reason. The old bound would also refuse a first copy for a newly chosen keeper, which the test's name allows. But other devices now have no bound at all, and nothing demands that there is a holder. It did still catch a backlog that crossed twice, which `aa5fb039` fixed with no change to the test | Demand three holders, and bound every other device to one copy |
 | `a_segment_in_memory_stays_until_three_other_devices_have_it` and `known_bug_a_segment_that_is_larger_than_the_disks_room_outlasts_a_restart` use a fleet of two districts (`26c636c8`) | AS STRICT. Their steps and assertions are the same, in the only kind of fleet that still keeps such a segment in memory. The failing world was met by a change to the program, and the new `in_one_district_only_a_custodied_segment_is_kept_in_memory` holds the other kind | Nothing in the tests. With districts, a restart still drops an uncustodied copy in memory. In one district, such a segment now waits at a carrier that has no room for it |
+
+## A twenty-eighth review: cores, the link's coder, a headquarters and erasure
+
+This review is model-made, by reading. It covers the changes since `a60c2cbf`, and some older ones that earlier reviews described without their paths.
+Cores are now kept, so [the twenty-fourth review](#a-twenty-fourth-review-the-attempt-to-replace-editions-with-cores) applies to the product. Its replacements were compared by name, and only their later changes were read.
+No failing test was deleted, and no existing seed was changed. Each changed timing or workload is named below.
+
+### Weaker, at least in part
+
+| change | verdict | to make it good |
+| --- | --- | --- |
+| `a_changed_delta_restores_nothing_else_and_a_whole_segment_mends_the_stream` became `a_changed_delta_is_refused_or_gives_a_segment_of_its_span_to_verify` (`crates/log/src/deltas/tests.rs`) | **WEAKER.** It changes five times as many bytes, but demands only the right span. The old test demanded the very bytes or a refusal, and that the next segment then arrived. Refusing a false segment is now left to its signature | Send a changed delta to a replica. Demand that nothing false is stored, and that the next contact delivers |
+| `models_that_exceed_the_budget_are_dropped` became `a_model_that_outgrows_its_memory_starts_again` and `a_receiver_keeps_no_larger_model_than_it_has_offered` | **WEAKER.** They bound one link's model, and the old test bounded all of a device's. The code has such bounds, in `crates/replica/src/sync/deltas.rs`, with no test | Open and close more links than those bounds allow |
+| The judge excuses erased records: `crates/check/src/judging/order.rs`, `ending.rs`, `holders.rs` and `carried.rs`, with `crates/check/src/recording/reduce.rs` | AS STRICT where nobody orders an erasure, and a tombstone needs a confirmation in every world. **An undo is not judged.** Once a record has been ordered erased, no search has to find it, and any device may call it erased for good | In the end, let a read say `erased` only if that device lists an erasure of it that is not undone |
+| `a_core_goes_as_a_delta_whoever_vouched_for_those_before_it` (`crates/replica/src/districts/core_tests.rs`) | **Slightly WEAKER,** with a new workload. The ratio is the same, but it is for three cores in one contact, where it was for each of three contacts. A model now belongs to a link | Nothing |
+| `the_sound_test_passes_just_the_words_that_fit_by_sound` became `the_sound_test_passes_every_word_that_fits_by_sound_and_few_others` (`crates/names/src/part.rs`) | **Slightly WEAKER.** The filter may pass a tenth of all pairs, where it had to be exact. It still may lose no word | Nothing |
+| `is_told` in `crates/lab/tests/desk/withdrawn_news.rs` first waits for the alert | **Slightly WEAKER,** in timing alone. The alert no longer has to be there as soon as the card is. It must still come, and still be there beside the card | Nothing |
+| `journal/attempts/outside-cases-encrypted.patch` | AS STRICT for the damage, which now hits its real target. **Slightly WEAKER** in two cases. `claims-verdicts-cross-and-ticks-match` sees the card's ending, but not that the search stops. `desk-pfif-update-makes-the-found-missing` no longer tries an import that is not cleared | Close the card and demand that it goes. Check the missing list before clearing too |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `trucks_and_shelters_pass_deltas_on_even_after_a_restart_and_handhelds_get_whole_segments` became `every_role_sends_and_takes_deltas_across_streams_even_after_a_restart` and `a_pair_whose_contact_was_full_goes_on_with_its_model_until_one_restarts` (`crates/replica/src/tests/deltas.rs`) | AS STRICT for the new design. The limits of 1,500 and 4,000 bytes are kept. A restart now costs a pair its model, and the second test says so |
+| `workers_do_all_the_coding_of_a_large_segment_and_of_the_delta_after_it` became `workers_code_large_deltas_at_both_ends` | AS STRICT. It counts the sender's jobs too |
+| `a_device_that_has_lost_a_model_gets_the_segments_whole_in_the_same_contact` became `a_model_starts_afresh_if_either_end_has_lost_it_or_it_was_not_worth_keeping`, with the restarts in the two tests above | AS STRICT |
+| `a_delta_that_is_cut_short_is_finished_in_the_next_contact` became `contacts_that_are_too_short_for_one_delta_still_add_up` | AS STRICT. It has the same contacts and assertions, without the first meeting that made a model |
+| `a_segment_that_is_packed_as_columns_does_not_end_its_streams_deltas` became `segments_that_go_as_they_are_stored_do_not_end_a_links_deltas` | AS STRICT |
+| `a_segment_that_holds_the_start_of_a_window_needs_none_before_it` has gone | Windows have gone, and it held no promise |
+| `stored_bytes_still_open` in `crates/record/tests/coder/main.rs` rewrites the headers of two old batches | AS STRICT for stored data. The key frame is read untouched, and `c3f2551` stored only key frames. The fuzz test beside it adds odd notes for half its seeds |
+| `shelters_complete_a_record_of_which_they_have_no_note` (`crates/replica/src/districts/new_map_tests.rs`) tours the whole coast, and deletes the addenda | AS STRICT, with a new set-up. Without that, the text would arrive unasked. Its control, that all three shelters lack the text, and its three rounds are unchanged |
+| `a_camp_that_a_map_moves_exports_the_texts_whose_cores_had_left`, `news_crosses_borders_in_order`, and the tests that are renamed for cores in `crates/replica/src/inventory/tests.rs`, `repair/kept_tests.rs`, `sync/ration.rs`, `hub/placed_elsewhere.rs`, `bodies/sent_body.rs`, and `crates/lab/tests/lab/intake.rs` and `demo.rs` | AS STRICT. `gossip/map_tests.rs` still uses a stored edition, and `districts/scoping_tests.rs` expects another shelter's name, since there is no publisher |
+| `crates/replica/src/sync/transit/eviction_tests.rs` puts its map in force directly (`a60c2cbf`) | AS STRICT. No step or assertion changed |
+| There, `a_segment_in_memory_stays_until_three_other_devices_have_it` gives each segment its own receipts | STRICTER. Receipts for the second must not free the first |
+| The expected failure in `crates/replica/src/repair/limit_tests.rs` must pass | STRICTER. The case that is still open has a new expected failure |
+| `a_shelter_asks_for_a_note_whose_addendum_was_lost` (`crates/replica/src/bodies/addenda_tests.rs`) skips 481 hours in place of 241 | AS STRICT. The timing follows an addendum's life, which has doubled. The 50 hours in which the shelter must ask are the same |
+| `disputed_sighting` in `crates/replica/src/districts/core_tests/flags.rs` removes the hub's word from its segment | AS STRICT. It keeps the case of two revoked vouchers, and its control shows that |
+| The model in `crates/replica/tests/cores` also makes cores at home | STRICTER. It still plays 20,000 worlds, though one more draw changes each |
+| `crates/lab/tests/stories/editions/cores-go-first-at-home.story` has a larger backlog | STRICTER. The pass is the same |
+| `crates/lab/tests/stories/mended/long-edit-never-spreads-in-one-district.story`, `truncated-phone-writes-without-its-past.story` and `truck-takes-the-same-bundles-again.story` must pass | STRICTER. Only comments changed |
+| `crates/check/src/judging/ledger.rs` leaves a value that the reply lists in `spared` | AS STRICT. `check_replaced` uses the same ledger, so sparing a value that was just read still breaks `Concurrent`. The spared value must now be shown |
+| `is_home` in `crates/check/src/judging/ending.rs` and `holders.rs`, and the headquarters in `crates/lab/src/hostile/province.rs` and `world.rs` | As the twenty-sixth review says. `--erasures` likewise draws nothing when it is off |
+| `crates/lab/src/hostile/mod.rs` gives each world 900 seconds | AS STRICT. An overdue world is an error in a test, and a failure on the command line. Panics still come through |
+| `hostile_worlds_keep_every_promise` (`crates/lab/tests/lab/promises.rs`) does not demand the two new clauses | AS STRICT. `worlds_with_erasures_keep_every_promise` demands over 100 cases of each |
+| `tools/audit/damage.py` and `tools/audit/devices.py` find their text with `verify --in-clear` | AS STRICT. They damage the same place, and fail if the text is not found |
+| `journal/attempts/outside-cases-revoked.patch` | AS STRICT. Each thief still offers a write that was made after the ruling, within the same 25 seconds |
+
+### On real processes
+
+These are single runs on an overloaded machine. The program was a release build with cores, the link's coder and a headquarters, from before the last fixes. Erasure ran on a development build of its own branch.
+
+| what | result |
+| --- | --- |
+| `tools/promise-check publisher`, seed 8101 | Every check held, over 1,706 writes, 58 kills and power cuts, a wipe and a rollback |
+| [The same check with a headquarters](attempts/headquarters-on-real-processes.md), seed 8102. Its links are cut, it loses power, and it is rolled back as a phone is wiped | Every check held, over 1,355 writes, once the judge knew of the links. Before that, it called 51 marks impossible, since it knew of no path to the holders |
+| Texts across a border through a headquarters that is killed, and a drive that restores it and informs a shelter with no link | It held. The first run's wipe also took the file `districts`, and that lone shelter could not find the headquarters |
+| A shelter and then the headquarters are revoked | It held. Neither got news afterwards, and nothing genuine was flagged. The first run had no control, and gave the person no age, so the kiosk gave no place |
+| An erasure, its undoing and its confirmation cross a headquarters, with kills and an old drive | It held. None of five stores had the text afterwards, and another person's text was whole |
+| [Two outside cases whose judge did not know of `spared`](attempts/outside-cases-unseen-text.md) | Both hold with the mended judge |
+
+Nobody checked here an upgrade from `c3f2551`, a standby, a metered link, an erasure under load or at the desk, or the other scenes of `tools/promise-check`. No Rust test was run for this review.
