@@ -121,6 +121,10 @@ pub struct Search {
     /// unless asked for, because a hit is otherwise somebody who is there now. Turn it on to trace where somebody has been.
     #[serde(default)]
     pub departed: bool,
+    /// Leave out the hits that score less. Their records are then not read, and `more` is only about those that would count.
+    /// At 0.76, the hits are the names that could be one person's.
+    #[serde(default)]
+    pub min_score: f32,
 }
 
 pub const MAX_RESULTS: u32 = 2000;

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use crate::cases::history;
 use crate::cases::notices::Reader;
 use crate::exchange::Keyless;
+use crate::marked_names::KnownNames;
 use crate::problem::{Outcome, Problem};
 use crate::rows::Rows;
 
@@ -24,6 +25,8 @@ use crate::rows::Rows;
 const LIST_PAGE: u32 = 250;
 /// A rare name costs only a search of the first size, and most others one of the second.
 const FIRST_TRIES: [u32; 2] = [30, 250];
+/// A name of which another has only one part scores at least this much.
+const ONE_PART: f32 = 0.6;
 const MAX_PAGES_OF_HITS: usize = 16;
 /// A search ranks its candidates by an estimate, so a name that agrees can come after others that score only this much.
 const LOOK_DOWN_TO: f32 = 0.55;
@@ -34,7 +37,7 @@ const MAX_NAME_CHARS: usize = 256;
 type KnownMarks = Arc<Mutex<Option<(u32, Arc<Vec<MarkedEntry>>)>>>;
 
 /// The lists of a reply of `Marks`.
-#[derive(Default, PartialEq)]
+#[derive(Default)]
 pub struct MarkLists {
     pub entries: Arc<Vec<MarkedEntry>>,
     pub own: Vec<MarkedEntry>,
@@ -53,12 +56,25 @@ pub enum Depth {
     Quick,
 }
 
+/// How many of a name's hits are read, the best first. Among millions of people, a common name has thousands.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Extent {
+    First,
+    Hundreds,
+    All,
+}
+
+impl Extent {
+    pub const IN_TURN: [Self; 3] = [Self::First, Self::Hundreds, Self::All];
+}
+
 #[derive(Clone)]
 pub struct Device {
     pub handle: Handle,
     /// What this visitor has been shown, so that a device on an old disk knows not to show less.
     session: Arc<Mutex<Option<Session>>>,
     known_marks: KnownMarks,
+    pub marked_names: Arc<KnownNames>,
     pub keyless: Arc<Keyless>,
     /// The member of staff whom the history of a person names for these writes.
     pub author: Option<String>,
@@ -76,7 +92,8 @@ macro_rules! ask {
 
 impl Device {
     pub(crate) fn new(handle: Handle) -> Self {
-        Self { handle, session: Arc::default(), known_marks: Arc::default(), keyless: Arc::default(), author: None }
+        let (session, known_marks, marked_names, keyless) = Default::default();
+        Self { handle, session, known_marks, marked_names, keyless, author: None }
     }
 
     /// The same device, for somebody who has been shown nothing yet.
@@ -199,8 +216,24 @@ impl Device {
 
     /// Every hit that could be of the person with this name, even if they have checked out.
     pub async fn matches(&self, name: &str) -> Outcome<Found> {
-        let (sought, mut found) = (Name::new(name), self.alike(name, Depth::Thorough).await?);
-        found.hits.retain(|hit| is_worth_offering(&sought, sought.compare(&Name::new(&hit.name))));
+        self.agreeing(name, worth_offering(name), Extent::All).await
+    }
+
+    /// The hits whose names agree with this one at `least` so well, even if they have checked out.
+    pub async fn agreeing(&self, name: &str, least: Agreement, extent: Extent) -> Outcome<Found> {
+        let min_score = if least == Agreement::OnePart { ONE_PART } else { LIKELY };
+        let search = Search { name: name.into(), departed: true, min_score, ..Search::default() };
+        let mut found = match extent {
+            Extent::First => self.search_for(Search { limit: FIRST_TRIES[0], ..search }).await?,
+            Extent::Hundreds => self.search_for(Search { limit: FIRST_TRIES[1], ..search }).await?,
+            Extent::All => {
+                let search = Search { limit: MAX_RESULTS, ..search };
+                let first = self.search_with_twins(search.clone()).await?;
+                self.with_later_pages(Search { skip: first.next, ..search }, first, min_score).await?
+            }
+        };
+        let sought = Name::new(name);
+        found.hits.retain(|hit| sought.compare(&Name::new(&hit.name)) >= least);
         Ok(found)
     }
 
@@ -211,7 +244,8 @@ impl Device {
             _ if Name::new(name).is_one_word() => THRESHOLD,
             _ => LOOK_DOWN_TO,
         };
-        self.search_pages(name, [floor, if matches!(depth, Depth::Best) { 1.0 } else { floor }], true).await
+        let search = Search { name: name.into(), departed: true, ..Search::default() };
+        self.search_pages(search, [floor, if matches!(depth, Depth::Best) { 1.0 } else { floor }]).await
     }
 
     /// Fails if the device has lost some of what this visitor was shown. Every request for records does so anyway.
@@ -221,24 +255,27 @@ impl Device {
 
     /// Every hit that scores at least `floor`, however many pages that takes. `more` says if it could not get them all.
     pub async fn search_all(&self, name: &str, floor: f32, departed: bool) -> Outcome<Found> {
-        let mut found = self.search_pages(name, [floor; 2], departed).await?;
-        found.hits.retain(|hit| hit.score >= floor);
-        Ok(found)
+        let search = Search { name: name.into(), departed, min_score: floor, ..Search::default() };
+        self.search_pages(search, [floor; 2]).await
     }
 
     /// It stops after a page that ends below its floor. The first floor is for the first page.
-    async fn search_pages(&self, name: &str, [first_floor, floor]: [f32; 2], departed: bool) -> Outcome<Found> {
-        let page =
-            |skip, limit| self.search_with_twins(Search { name: name.into(), limit, send_out: false, skip, departed });
-        let goes_on = |page: &Found, floor| page.more && page.hits.last().is_none_or(|last| last.score >= floor);
-        let mut found = page(0, FIRST_TRIES[0]).await?;
+    async fn search_pages(&self, search: Search, [first_floor, floor]: [f32; 2]) -> Outcome<Found> {
+        let mut found = self.search_with_twins(Search { limit: FIRST_TRIES[0], ..search.clone() }).await?;
+        // Beyond the best few, only the names that are alike are worth reading.
+        let search = Search { min_score: search.min_score.max(first_floor.min(LOOK_DOWN_TO)), ..search };
         if goes_on(&found, first_floor) {
-            let larger = page(0, FIRST_TRIES[1]).await?;
+            let larger = self.search_with_twins(Search { limit: FIRST_TRIES[1], ..search.clone() }).await?;
             found = if larger.coverage.scope == found.coverage.scope { larger } else { found };
         }
-        let (mut more, mut skip, mut pages) = (goes_on(&found, floor), 0, 0);
+        self.with_later_pages(Search { limit: MAX_RESULTS, ..search }, found, floor).await
+    }
+
+    /// Unless `found` ends below `floor`, it adds the pages of this search until one does.
+    async fn with_later_pages(&self, search: Search, mut found: Found, floor: f32) -> Outcome<Found> {
+        let (mut more, mut skip, mut pages) = (goes_on(&found, floor), search.skip, 0);
         while more && pages < MAX_PAGES_OF_HITS {
-            let page = page(skip, MAX_RESULTS).await?;
+            let page = self.search_with_twins(Search { skip, ..search.clone() }).await?;
             if page.coverage.scope != found.coverage.scope {
                 // The hub did not answer in time.
                 break;
@@ -363,9 +400,14 @@ impl Device {
     }
 }
 
-/// Somebody who is known by a single word could be anybody who has it.
-fn is_worth_offering(sought: &Name, agreement: Agreement) -> bool {
-    agreement >= Agreement::Possible || (agreement == Agreement::OnePart && sought.is_one_word())
+fn goes_on(page: &Found, floor: f32) -> bool {
+    page.more && page.hits.last().is_none_or(|last| last.score >= floor)
+}
+
+/// How well another name must agree with this one to be offered. Somebody who is known by a single word could be anybody
+/// who has it.
+pub fn worth_offering(name: &str) -> Agreement {
+    if Name::new(name).is_one_word() { Agreement::OnePart } else { Agreement::Possible }
 }
 
 /// Why a list, as far as it has been read, may lack some of what has reached the camp.

@@ -19,6 +19,7 @@ mod guard;
 mod host;
 mod ids;
 mod imported;
+mod marked_names;
 mod matching;
 mod news;
 mod outside;

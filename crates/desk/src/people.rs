@@ -53,6 +53,16 @@ impl Graph {
         self.look_up(device, ids).await
     }
 
+    /// As `add`, but it keeps those entries that it has already.
+    pub async fn add_new(&mut self, device: &Device, entries: impl IntoIterator<Item = &Entry>) -> Outcome<()> {
+        let mut ids = BTreeSet::new();
+        for entry in entries {
+            self.entries.entry(entry.id.clone()).or_default().get_or_insert_with(|| entry.clone());
+            ids.insert(entry.id.clone());
+        }
+        self.look_up(device, ids).await
+    }
+
     /// As `add`, for entries that have not been read yet.
     pub async fn look_up(&mut self, device: &Device, mut next: BTreeSet<EntryId>) -> Outcome<()> {
         let most = self.entries.len() + MAX_FOLLOWED.0 + MAX_FOLLOWED.1 * next.len();

@@ -6,16 +6,18 @@
 //! nobody out.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use floodline_api::{Coverage, Place, Scope};
+use floodline_api::{Coverage, Found, Place, Scope};
 use floodline_fleet::Role;
 use floodline_names::{Agreement, Lookalikes, compare};
 use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
-use crate::device::{Device, MarkLists};
+use crate::device::{Device, Extent, worth_offering};
 use crate::entry::{Entry, EntryId, Source, TOLD_BY};
 use crate::exchange::Twins;
+use crate::marked_names::MarkedNames;
 use crate::news::Person;
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
 use crate::problem::{Outcome, Problem};
@@ -34,15 +36,9 @@ const MAX_WORDS_OF_A_MENTION: usize = 3;
 /// Decides who is withheld. Keep one for the length of an export: it notices marks and entries that arrive meanwhile.
 #[derive(Default)]
 pub struct Screen {
-    /// The device's lists, from which the rest was made.
-    source: MarkLists,
-    listed: BTreeSet<EntryId>,
-    /// Those whose records do not show their marks yet.
-    held_back: BTreeSet<EntryId>,
-    /// Each name that a listed entry has had.
-    names: Lookalikes<EntryId>,
-    /// Those of `names` that belong to a listed guest's twins, or to entries that are linked to one.
-    twins_names: BTreeSet<(String, EntryId)>,
+    marked: Arc<MarkedNames>,
+    /// The names of each listed guest's twins, and of the entries that are linked to one, as a list and for looking up.
+    twins: (BTreeSet<(String, EntryId)>, Lookalikes<EntryId>),
     /// The names on the tray's cards that ask for a mark, as a list and for looking up.
     asked: (Vec<String>, Lookalikes<()>),
     withheld_count: u64,
@@ -73,8 +69,8 @@ impl Screen {
         // A card's mark is written before the card leaves the tray, so reading in this order misses neither.
         let asked = device.rows(|rows| Ok(tray::withheld_names(rows))).await?;
         let source = device.marks().await?.map_err(Problem::may_lack_marks)?;
-        if source != self.source {
-            *self = Self { withheld_count: self.withheld_count, passes_on: self.passes_on, ..Self::new(source) };
+        if !self.marked.are_from(&source) {
+            (self.marked, self.twins) = (device.names_in(source), (BTreeSet::new(), Lookalikes::for_marks()));
         }
         if asked != self.asked.0 {
             let mut names = Lookalikes::for_marks();
@@ -86,7 +82,8 @@ impl Screen {
 
     /// The device's lists follow the links in records. No record links twin guests, and either may have been renamed.
     async fn add_twins(&mut self, device: &Device) -> Outcome<()> {
-        let pairs = Twins::of_guests(device, &Vec::from_iter(self.listed.iter().cloned())).await?;
+        let guests = Vec::from_iter(self.marked.listed.iter().filter(|id| id.guest.is_some()).cloned());
+        let pairs = Twins::of_guests(device, &guests).await?;
         let twins = BTreeSet::from_iter(pairs.into_iter().map(|(_, twin, _)| twin));
         let mut graph = Graph::new(device.now());
         graph.look_up(device, twins.clone()).await?;
@@ -94,24 +91,19 @@ impl Screen {
             return Err(Problem::may_lack_marks(floodline_api::Doubt::NoAnswer));
         }
         for entry in twins.iter().flat_map(|twin| graph.possibly(twin)).filter_map(|id| graph.get(id)) {
-            for name in entry.names.iter().filter(|_| !self.listed.contains(&entry.id)) {
-                if self.twins_names.insert((name.clone(), entry.id.clone())) {
-                    self.names.add(name, entry.id.clone());
+            for name in entry.names.iter().filter(|_| !self.marked.listed.contains(&entry.id)) {
+                if self.twins.0.insert((name.clone(), entry.id.clone())) {
+                    self.twins.1.add(name, entry.id.clone());
                 }
             }
         }
         Ok(())
     }
 
-    fn new(source: MarkLists) -> Self {
-        let all = || source.entries.iter().chain(&source.own).chain(&source.held_back);
-        let mut names = Lookalikes::for_marks();
-        for marked in all() {
-            marked.names.iter().for_each(|name| names.add(name, marked.entry.clone()));
-        }
-        let listed = all().map(|marked| marked.entry.clone()).collect();
-        let held_back = source.held_back.iter().map(|marked| marked.entry.clone()).collect();
-        Self { listed, held_back, names, source, ..Self::default() }
+    /// The entries that have had a name which covers this one, and that are listed or are a listed guest's twins.
+    fn bearers(&mut self, name: &str) -> impl Iterator<Item = (EntryId, Agreement)> {
+        let twins = self.twins.1.of(name).into_iter().map(|(entry, agreement)| (entry.clone(), agreement));
+        self.marked.like(name).into_iter().chain(twins)
     }
 
     /// Those of the entries that may go on paper or into a file, with the graph that tells whose they are.
@@ -143,7 +135,7 @@ impl Screen {
     pub fn marks_like(&mut self, entry: &Entry) -> BTreeSet<EntryId> {
         let mut bearers = BTreeSet::new();
         for name in &entry.names {
-            bearers.extend(self.names.of(name).into_iter().map(|(bearer, _)| bearer.clone()));
+            bearers.extend(self.bearers(name).map(|(bearer, _)| bearer));
         }
         bearers
     }
@@ -162,7 +154,7 @@ impl Screen {
             let words: Vec<_> = relative.split_whitespace().collect();
             let mut bearers = BTreeSet::new();
             for name in words.windows(2).chain(words.windows(3)).chain([&words[..]]) {
-                bearers.extend(self.names.of(&name.join(" ")).into_iter().map(|(bearer, _)| bearer.clone()));
+                bearers.extend(self.bearers(&name.join(" ")).map(|(bearer, _)| bearer));
             }
             graph.look_up(device, bearers.clone()).await?;
             if !bearers.iter().flat_map(|id| graph.possibly(id)).any(|id| self.is_marked(graph, id)) {
@@ -196,7 +188,7 @@ impl Screen {
             if self.asked.1.of(&name).iter().any(|&(_, agreement)| agreement >= least) {
                 return Ok(true);
             }
-            bearers.extend(self.names.of(&name).into_iter().filter(|it| it.1 >= least).map(|it| it.0.clone()));
+            bearers.extend(self.bearers(&name).filter(|it| it.1 >= least).map(|it| it.0));
         }
         graph.look_up(device, bearers.clone()).await?;
         Ok(bearers.iter().flat_map(|id| graph.possibly(id)).any(|id| self.is_marked(graph, id)))
@@ -234,7 +226,8 @@ impl Screen {
 
     /// A mark whose record is not here cannot be seen to have been lifted.
     fn is_marked(&self, graph: &Graph, id: &EntryId) -> bool {
-        self.held_back.contains(id) || graph.get(id).map_or_else(|| self.listed.contains(id), Entry::is_withheld)
+        self.marked.held_back.contains(id)
+            || graph.get(id).map_or_else(|| self.marked.listed.contains(id), Entry::is_withheld)
     }
 
     /// Whether `other`, which has or had a name like this entry's, is of a marked person who could be this one.
@@ -343,31 +336,33 @@ pub struct PublicResults {
 
 /// A withheld person is left out, exactly as if there were no news of them.
 pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<PublicResults> {
-    let mut screen = Screen::open(device).await?;
-    let mut namesakes = BTreeMap::from([(name.to_owned(), Namesakes::find(device, name, now).await?)]);
-    let is_sought = |entry: &&Entry| entry.names.iter().any(|theirs| compare(name, theirs) >= KIOSK_AGREEMENT);
-    let sought = namesakes[name].entries.iter().filter(is_sought);
-    let (departed, sought): (Vec<_>, Vec<_>) = sought.cloned().partition(|it| it.left.is_some());
-
-    let (mut graph, mut public, mut people) = (Graph::new(now), Vec::new(), Vec::new());
-    for batch in sought.chunks(KIOSK_BATCH).chain(departed.chunks(KIOSK_BATCH)) {
-        // Somebody who has moved on is not listed again for each roster that they have left.
-        if batch[0].left.is_some() && !people.is_empty() {
-            break;
+    let (mut screen, mut graph) = (Screen::open(device).await?, Graph::new(now));
+    let mut namesakes = BTreeMap::new();
+    // Thousands can have a single word among others. They are read only if somebody who is shown has that word alone.
+    let least = if worth_offering(name) == Agreement::OnePart { KIOSK_AGREEMENT } else { worth_offering(name) };
+    let mut extents = Extent::IN_TURN.into_iter();
+    let (people, coverage) = loop {
+        let extent = extents.next().unwrap_or(Extent::All);
+        let found = Namesakes::find(device, &mut namesakes, (name, least), extent, now).await?;
+        let people = first_public(device, &mut screen, &mut graph, name, found).await?;
+        if people.len() > KIOSK_PEOPLE || found.is_all_read {
+            break (people, found.coverage.clone());
         }
-        let ids: Vec<_> = batch.iter().map(|entry| entry.id.clone()).collect();
-        graph.add(device, batch.to_vec()).await?;
-        let withheld = screen.withheld(device, &mut graph, ids.clone()).await?;
-        public.extend(ids.into_iter().filter(|id| !withheld.contains(id) && !may_have_expired(device, &graph, id)));
-        people = graph.people(&public);
-        if people.len() > KIOSK_PEOPLE {
-            break;
-        }
-    }
+    };
     let (mut shown, has_more) = (Vec::new(), people.len() > KIOSK_PEOPLE);
     for person in people.into_iter().take(KIOSK_PEOPLE) {
-        let around = Around::find(device, &mut graph, &person, &mut namesakes, now).await?;
-        let mut news = public_news(&person, &around);
+        // More namesakes can only turn news into "ask at the desk". So they are read until they do, or else all are.
+        let mut news = public_news(&person, &Around::NOBODY);
+        for extent in Extent::IN_TURN {
+            if matches!(news, PublicNews::AskAtTheDesk) {
+                break;
+            }
+            let around = Around::find(device, &mut graph, &person, &mut namesakes, extent).await?;
+            news = public_news(&person, &around);
+            if around.is_all_read {
+                break;
+            }
+        }
         for entry in person.latest() {
             if screen.has_a_marked_name_in_its_place(device, &mut graph, entry).await? {
                 news = PublicNews::AskAtTheDesk;
@@ -381,7 +376,38 @@ pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<Publ
             shown.push(public);
         }
     }
-    Ok(PublicResults { people: shown, has_more, coverage: namesakes[name].coverage.clone() })
+    Ok(PublicResults { people: shown, has_more, coverage })
+}
+
+/// The first people who have this name and are not withheld. There are more than the kiosk shows, or else no others.
+async fn first_public(
+    device: &Device,
+    screen: &mut Screen,
+    graph: &mut Graph,
+    name: &str,
+    found: &Namesakes,
+) -> Outcome<Vec<Person>> {
+    let is_sought = |entry: &&Entry| entry.names.iter().any(|theirs| compare(name, theirs) >= KIOSK_AGREEMENT);
+    let (mut departed, present): (Vec<_>, Vec<_>) =
+        found.entries.iter().filter(is_sought).partition(|it| it.left.is_some());
+    // Whoever is still there comes first, and may be among those that have not been read.
+    departed.retain(|_| found.is_all_read);
+    let (mut public, mut people) = (Vec::new(), Vec::new());
+    for batch in present.chunks(KIOSK_BATCH).chain(departed.chunks(KIOSK_BATCH)) {
+        // Somebody who has moved on is not listed again for each roster that they have left.
+        if batch[0].left.is_some() && !people.is_empty() {
+            break;
+        }
+        let ids: Vec<_> = batch.iter().map(|entry| entry.id.clone()).collect();
+        graph.add(device, batch.iter().copied().cloned().collect()).await?;
+        let withheld = screen.withheld(device, graph, ids.clone()).await?;
+        public.extend(ids.into_iter().filter(|id| !withheld.contains(id) && !may_have_expired(device, graph, id)));
+        people = graph.people(&public);
+        if people.len() > KIOSK_PEOPLE {
+            break;
+        }
+    }
+    Ok(people)
 }
 
 fn public_news(person: &Person, around: &Around) -> PublicNews {
@@ -411,23 +437,52 @@ fn public_news(person: &Person, around: &Around) -> PublicNews {
 /// The entries under names like one name, the most alike first.
 struct Namesakes {
     entries: Vec<Entry>,
+    extent: Extent,
+    /// No greater extent would give more.
+    is_all_read: bool,
+    /// Nothing is missing, apart from what a greater extent would give.
     is_complete: bool,
     coverage: Coverage,
 }
 
+type KnownNamesakes = BTreeMap<(String, Agreement), Namesakes>;
+
 impl Namesakes {
-    async fn find(device: &Device, name: &str, now: i64) -> Outcome<Self> {
-        let found = device.matches(name).await?;
+    /// Those whose names agree at `least` so well. It searches only if more are wanted than are `known`.
+    async fn find<'a>(
+        device: &Device,
+        known: &'a mut KnownNamesakes,
+        (name, least): (&str, Agreement),
+        extent: Extent,
+        now: i64,
+    ) -> Outcome<&'a Self> {
+        let key = (name.to_owned(), least);
+        if known.get(&key).is_none_or(|it| !it.is_all_read && it.extent < extent) {
+            let found = Self::of(device, device.agreeing(name, least, extent).await?, extent, now);
+            match known.get_mut(&key) {
+                // The hub did not answer in time.
+                Some(fewer) if fewer.coverage.scope != found.coverage.scope => {
+                    (fewer.is_all_read, fewer.is_complete) = (true, false);
+                }
+                _ => _ = known.insert(key.clone(), found),
+            }
+        }
+        Ok(&known[&key])
+    }
+
+    fn of(device: &Device, found: Found, extent: Extent, now: i64) -> Self {
         let has_leads = found.hits.iter().any(|hit| hit.summary.is_none());
         // A shelter covers less than all only after a repair, when it leaves earlier records out.
         let is_shelter = device.handle.claims().role == Role::Shelter;
         let is_covered =
             found.coverage.scope == Scope::AllArrived || (found.coverage.scope == Scope::Recent && !is_shelter);
-        Ok(Self {
+        Self {
             entries: found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect(),
-            is_complete: !found.more && !has_leads && is_covered,
+            extent,
+            is_all_read: !found.more || extent == Extent::All,
+            is_complete: !(found.more && extent == Extent::All) && !has_leads && is_covered,
             coverage: found.coverage,
-        })
+        }
     }
 }
 
@@ -439,29 +494,34 @@ struct Around {
     is_complete: bool,
     /// One that is linked to the person was.
     lacks_their_news: bool,
+    /// Otherwise it is of only the first namesakes, and can justify nothing but "ask at the desk".
+    is_all_read: bool,
 }
 
 impl Around {
+    /// What is known before any namesake has been read.
+    const NOBODY: Self =
+        Self { has_a_death: false, has_a_child: false, is_complete: true, lacks_their_news: false, is_all_read: false };
+
     async fn find(
         device: &Device,
         graph: &mut Graph,
         person: &Person,
-        namesakes: &mut BTreeMap<String, Namesakes>,
-        now: i64,
+        namesakes: &mut KnownNamesakes,
+        extent: Extent,
     ) -> Outcome<Self> {
-        let (own, mut alike, mut is_complete) = (&person.principal().id, Vec::new(), true);
+        let (own, mut ids, mut is_complete, mut is_all_read) = (&person.principal().id, Vec::new(), true, true);
         for name in person.entries.iter().flat_map(|entry| &entry.names).collect::<BTreeSet<_>>() {
-            if !namesakes.contains_key(name) {
-                namesakes.insert(name.clone(), Namesakes::find(device, name, now).await?);
-            }
+            let found = Namesakes::find(device, namesakes, (name, worth_offering(name)), extent, graph.now()).await?;
             let could_be_them = |other: &&Entry| {
                 person.entries.iter().any(|entry| entry.could_be(other.ages, &other.sex, YEARS_OUT_FOR_A_STRANGER))
             };
-            alike.extend(namesakes[name].entries.iter().filter(could_be_them).cloned());
-            is_complete &= namesakes[name].is_complete;
+            let alike = Vec::from_iter(found.entries.iter().filter(could_be_them));
+            ids.extend(alike.iter().map(|entry| entry.id.clone()));
+            graph.add_new(device, alike).await?;
+            is_complete &= found.is_complete;
+            is_all_read &= found.is_all_read;
         }
-        let ids: Vec<_> = alike.iter().map(|entry| entry.id.clone()).collect();
-        graph.add(device, alike).await?;
 
         let linked = graph.possibly(own);
         is_complete &= !graph.cut_short && linked.iter().all(|id| graph.get(id).is_some());
@@ -476,6 +536,7 @@ impl Around {
             has_a_child: has_lost_age || all.iter().any(|entry| entry.may_be_a_child(earliest)),
             is_complete,
             lacks_their_news: !graph.absent(person).is_empty(),
+            is_all_read,
         })
     }
 }
@@ -486,6 +547,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+    use crate::device::MarkLists;
     use crate::entry::tests::sighting;
 
     #[test]
@@ -494,9 +556,10 @@ mod tests {
         let entry = Entry::new(view.id.into(), &view, 0).unwrap();
         let listed = vec![MarkedEntry { entry: entry.id.clone(), names: ["Ana Ruiz".into()].into() }];
         let graph = Graph::of(entry.clone());
-        let lifted = Screen::new(MarkLists { entries: listed.clone().into(), ..MarkLists::default() });
-        let mut held_back = Screen::new(MarkLists { held_back: listed, ..MarkLists::default() });
+        let screen = |lists| Screen { marked: Arc::new(MarkedNames::new(lists)), ..Screen::default() };
+        let lifted = screen(MarkLists { entries: listed.clone().into(), ..MarkLists::default() });
+        let mut held_back = screen(MarkLists { held_back: listed, ..MarkLists::default() });
         assert!(held_back.is_marked(&graph, &entry.id) && !lifted.is_marked(&graph, &entry.id));
-        assert_eq!(held_back.names.of("Ana Ruiz"), [(&entry.id, Agreement::Same)]);
+        assert_eq!(Vec::from_iter(held_back.bearers("Ana Ruiz")), [(entry.id, Agreement::Same)]);
     }
 }

@@ -32,7 +32,7 @@ impl SearchAhead {
     /// All of a search but reading its hits' records, unless the index is small. The host may run it, on any thread, just
     /// before it makes the request.
     pub fn work_for(&self, search: &Search) -> Option<impl FnOnce() + Send + use<>> {
-        let (searcher, name, asked) = (self.searcher()?.clone(), search.name.clone(), first_round(search));
-        searcher.is_useful().then_some(move || searcher.prepare(&name, asked))
+        let (searcher, query) = (self.searcher()?.clone(), first_round(search));
+        searcher.is_useful().then_some(move || searcher.prepare(&query))
     }
 }

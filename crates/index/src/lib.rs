@@ -22,7 +22,7 @@ use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_log::{Log, Segment};
 use floodline_membership::Membership;
-use floodline_names::{Likeness, Mention, NameIndex};
+use floodline_names::{Likeness, Mention, NameIndex, Query};
 use floodline_record::{DeviceId, Field, GUEST, Record, RecordId, Slot, Update};
 use serde::{Deserialize, Serialize};
 
@@ -428,14 +428,14 @@ impl Index {
     /// The best matches, and whether the search stopped short of others.
     pub fn search(&self, disk: &dyn Disk, log: &Log, search: &Search) -> (Vec<Match>, bool) {
         // The rounds below depend on the limit alone, so every page of one search meets the names in the same order.
-        let (query, limit) = (&search.name, search.limit.clamp(1, MAX_RESULTS) as usize);
+        let limit = search.limit.clamp(1, MAX_RESULTS) as usize;
         let (mut matches, mut bytes) = (Vec::new(), 0);
         let (mut judged, mut listed) = (BTreeSet::new(), BTreeSet::new());
         // The index keeps the names of guests who have left, and names that have been corrected, so it may take several
         // rounds to get past those.
-        let mut asked = first_round(search);
+        let mut query = first_round(search);
         let more = 'rounds: loop {
-            let (mentions, has_more) = self.names.search_some(disk, query, asked);
+            let (mentions, has_more) = self.names.search_some(disk, &query);
             let found = Vec::from_iter(mentions.iter().map(|(it, _)| it));
             let superseded = self.names.are_superseded(disk, &found, search.departed);
             // A roster is read once for all of its guests in this round.
@@ -461,10 +461,10 @@ impl Index {
                 bytes += encode(&copy).len();
                 matches.push(Match { record, field, name, likeness, copy, abridged, resume_at: judged.len() as u32 });
             }
-            if !has_more || asked >= MAX_CANDIDATES {
+            if !has_more || query.limit >= MAX_CANDIDATES {
                 break has_more;
             }
-            asked = MAX_CANDIDATES.min(4 * asked);
+            query.limit = MAX_CANDIDATES.min(4 * query.limit);
         };
         matches.sort_by(|a, b| b.likeness.score.total_cmp(&a.likeness.score));
         (matches, more)
@@ -515,9 +515,10 @@ impl Index {
     }
 }
 
-/// How many names a search first asks the name index for.
-fn first_round(search: &Search) -> usize {
-    search.limit.clamp(1, MAX_RESULTS) as usize * 3 / 2 + 8
+/// What a search first asks the name index for.
+fn first_round(search: &Search) -> Query {
+    let limit = search.limit.clamp(1, MAX_RESULTS) as usize * 3 / 2 + 8;
+    Query { name: search.name.clone(), limit, min_score: search.min_score }
 }
 
 /// Whether a search lists this name, which the field has had at some time.

@@ -125,6 +125,11 @@ impl Membership {
         self.revision += 1;
     }
 
+    /// How many certificates it has admitted. It only rises.
+    pub fn admitted(&self) -> u64 {
+        (self.later.len() + self.twins.values().map(Vec::len).sum::<usize>()) as u64
+    }
+
     /// Whether every member has known of this device from the start.
     pub fn is_founder(&self, device: DeviceId) -> bool {
         device.0 <= self.fleet.founders && self.fleet.members.contains_key(&device)

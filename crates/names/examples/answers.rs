@@ -11,7 +11,7 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use floodline_disk::{Disk, MemoryDisk};
-use floodline_names::{Mention, NameIndex};
+use floodline_names::{Mention, NameIndex, Query};
 use floodline_record::RecordId;
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -29,7 +29,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (mut out, mut taken) = (std::io::BufWriter::new(std::io::stdout()), Duration::ZERO);
     for query in lines("query\t") {
         let began = Instant::now();
-        let (found, has_more) = index.search_some(&disk, query, limit);
+        let (found, has_more) = index.search_some(&disk, &Query::best(query, limit));
         taken += began.elapsed();
         let hits = found.iter().map(|(it, like)| (it.record.seq, like.score, like.probability, like.is_likely));
         writeln!(out, "{query}\t{has_more}\t{:?}", Vec::from_iter(hits))?;

@@ -9,7 +9,7 @@ use crate::likeness::Likeness;
 use crate::pages::{Pages, mention_in};
 use crate::postings::{Block, Tail};
 use crate::query::Reach;
-use crate::ranking::{Ranking, Reader};
+use crate::ranking::{Query, Ranking, Reader};
 use crate::resident::Resident;
 use crate::shared::{Searcher, Shared};
 use crate::shortlist::InvertedIndex;
@@ -184,17 +184,17 @@ impl NameIndex {
     ///
     /// A score is as `similarity` gives it, except that the query's rarer words count for more.
     pub fn search(&self, disk: &dyn Disk, query: &str, limit: usize) -> Vec<(Mention, Likeness)> {
-        self.search_some(disk, query, limit).0
+        self.search_some(disk, &Query::best(query, limit)).0
     }
 
     /// As `search`. It also says whether a higher limit could give other mentions, however few this one gave.
-    pub fn search_some(&self, disk: &dyn Disk, query: &str, limit: usize) -> (Vec<(Mention, Likeness)>, bool) {
+    pub fn search_some(&self, disk: &dyn Disk, query: &Query) -> (Vec<(Mention, Likeness)>, bool) {
         let from_disk: Reader = &|number, visit| self.pages.visit(disk, number, visit);
-        let ranking = self.shared.prepared(query, limit, self.pages.first()..self.pages.end()).unwrap_or_else(|| {
+        let ranking = self.shared.prepared(query, self.pages.first()..self.pages.end()).unwrap_or_else(|| {
             let inverted = self.shared.read_all_but(0);
             Arc::new(match &inverted.resident {
-                Some(resident) => Ranking::new(&inverted, &|number, visit| resident.visit(number, visit), query, limit),
-                None => Ranking::new(&inverted, from_disk, query, limit),
+                Some(resident) => Ranking::new(&inverted, &|number, visit| resident.visit(number, visit), query),
+                None => Ranking::new(&inverted, from_disk, query),
             })
         });
         ranking.hits(from_disk, self.pages.end())
@@ -234,9 +234,10 @@ mod tests {
             let record = RecordId { seq: records.next().unwrap(), ..RecordId::default() };
             index.add(Mention { record, field: "name".into(), name: name.into() });
         };
+        let query = Query::best("Ana Ruiz", 9);
         add(&mut index, "Ana Ruiz");
         for (strangers, expected) in [(3, 3), (600, 5)] {
-            index.searcher(&disk).prepare("Ana Ruiz", 9);
+            index.searcher(&disk).prepare(&query);
             let shared = index.shared.clone();
             let searching = shared.read();
             add(&mut index, "Anna Ruiz");
@@ -244,7 +245,7 @@ mod tests {
             index.flush(&mut disk);
             drop(searching);
             add(&mut index, "Ana Ruis");
-            assert_eq!(shared.prepared("Ana Ruiz", 9, 0..index.pages.end()).is_some(), strangers == 3);
+            assert_eq!(shared.prepared(&query, 0..index.pages.end()).is_some(), strangers == 3);
             assert_eq!(index.search(&disk, "Ana Ruiz", 9).len(), expected);
         }
         assert_eq!(index.search(&disk, "Bo Chen", 900).len(), 603);

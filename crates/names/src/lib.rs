@@ -11,6 +11,7 @@
 
 mod age;
 mod bearers;
+mod characters;
 mod evidence;
 mod folding;
 mod index;
@@ -54,6 +55,7 @@ pub use list::NameList;
 pub use lookalikes::{Lookalikes, mark_covers};
 pub use name::{Agreement, Name, compare};
 pub use person::{Clue, Person, Sex};
+pub use ranking::Query;
 pub use shared::Searcher;
 
 /// What `examples/train.rs` must do just as the crate does.

@@ -172,8 +172,8 @@ impl<K: Ord + Clone> Linker<K> {
     }
 
     /// The slots of those who are worth weighing.
-    fn candidates(&mut self, name: &Name) -> BTreeSet<u32> {
-        let (mut candidates, name_is_brief, is_one_word) = (BTreeSet::new(), is_brief(name), name.is_one_word());
+    fn candidates(&mut self, name: &Name) -> Vec<u32> {
+        let (mut candidates, name_is_brief, is_one_word) = (Vec::new(), is_brief(name), name.is_one_word());
         // For each slot, the piece that it most resembles so far, and how much in hundredths.
         let mut best = vec![(0, 0u8); self.people.len()];
         let pieces = name.placed_pieces().iter().filter(|(_, at)| name.role(at) != Role::Optional);
@@ -193,7 +193,7 @@ impl<K: Ord + Clone> Linker<K> {
                     let is_enough_alone =
                         (is_telling && (is_brief || is_enough_for_any)) || (alike == 1.0 && is_brief && is_one_word);
                     if is_enough_alone || (best.0 != nth && best.1 >= wanted) {
-                        candidates.insert(slot);
+                        candidates.push(slot);
                     }
                     if hundredths > best.1 {
                         *best = (nth, hundredths);
@@ -201,6 +201,8 @@ impl<K: Ord + Clone> Linker<K> {
                 }
             }
         }
+        candidates.sort_unstable();
+        candidates.dedup();
         candidates
     }
 

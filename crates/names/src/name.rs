@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
+use crate::characters::Character;
 use crate::lexicon::{is_title_or_particle, look_up};
 use crate::normal::normal_form;
 use crate::part::{Fit, Part};
@@ -96,7 +97,8 @@ impl Name {
                 pieces.extend(changed);
             }
         }
-        let is_latin = text.is_ascii() || !text.chars().any(|letter| !is_latin(letter) && letter.is_alphabetic());
+        let is_latin =
+            text.is_ascii() || !text.chars().any(|letter| !is_latin(letter) && Character::of(letter).is_alphabetic);
         Self { is_latin, roles, pieces }
     }
 
@@ -266,7 +268,7 @@ fn split_at_relation(text: &str) -> (&str, &str) {
 }
 
 fn add_parts(text: &str, pieces: &mut Vec<(Part, Range<usize>)>) {
-    if !text.chars().any(char::is_alphanumeric) {
+    if !text.chars().any(|letter| Character::of(letter).is_alphabetic || letter.is_numeric()) {
         return;
     }
     let is_syllabic = text.chars().any(|letter| matches!(letter, '\u{3040}'..='\u{9fff}' | '\u{ac00}'..='\u{d7af}'));

@@ -6,8 +6,11 @@
 use std::borrow::Cow;
 use std::sync::LazyLock;
 
+use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
-use unicode_normalization::{IsNormalized, UnicodeNormalization, is_nfkc_quick};
+
+use crate::characters::Character;
+use crate::spelling::begins_with;
 
 /// Titles that Thai, Lao, Burmese and Khmer put before a name, usually with no space. The list is model-made, and each
 /// entry comes before any that it begins with. A title that is not listed still gives a loose fit: see `Part::ends`.
@@ -24,11 +27,12 @@ pub(crate) fn normal_form(name: &str) -> Cow<'_, str> {
         return name.into();
     }
     let letters = normal_letters(name);
-    // Only the scripts from Thai on have titles or spaces to see to.
+    // Only the scripts from Thai on have titles, and only Burmese needs spaces.
     if let Cow::Borrowed(letters) = letters
-        && letters.chars().all(|letter| letter < '\u{e00}')
+        && !letters.contains(|letter| matches!(letter, '\u{1000}'..='\u{102a}'))
     {
-        return letters.trim().into();
+        let may_have_titles = letters.contains(|letter| letter >= '\u{e00}');
+        return if may_have_titles { without_titles(letters.trim()) } else { letters.trim() }.into();
     }
     let (name, mut form) = (without_titles(letters.trim()), String::with_capacity(letters.len()));
     // A Burmese name is written with a space between any of its syllables, or with none.
@@ -46,11 +50,7 @@ pub(crate) fn normal_form(name: &str) -> Cow<'_, str> {
 
 /// Any text with one encoding for each letter, and without the marks that one writer gives and the next does not.
 pub(crate) fn normal_letters(text: &str) -> Cow<'_, str> {
-    let is_kept = |letter| {
-        let may_be_composed = matches!(letter, '\u{e00}'..='\u{eff}');
-        !(is_unseen(letter) || is_vowel_point(letter) || may_be_composed) && usual_letter(letter) == letter
-    };
-    if text.is_ascii() || (text.chars().all(is_kept) && is_nfkc_quick(text.chars()) == IsNormalized::Yes) {
+    if text.is_ascii() || has_normal_letters(text) {
         return text.into();
     }
     let mut letters = String::with_capacity(text.len());
@@ -60,6 +60,20 @@ pub(crate) fn normal_letters(text: &str) -> Cow<'_, str> {
         push_composing(&mut letters, letter);
     }
     letters.into()
+}
+
+/// A quick test that most names pass, and only those that `normal_letters` would leave as they are.
+fn has_normal_letters(text: &str) -> bool {
+    let (mut last, mut last_class) = (' ', 0);
+    text.chars().all(|letter| {
+        let Character { is_nfkc, combining_class: class, .. } = Character::of(letter);
+        let is_in_order = class == 0 || last_class <= class;
+        let may_be_composed =
+            matches!((last, letter), (_, '\u{e4d}' | '\u{ecd}') | ('\u{e40}', '\u{e40}') | ('\u{ec0}', '\u{ec0}'));
+        let is_changed = is_unseen(letter) || is_vowel_point(letter) || usual_letter(letter) != letter;
+        (last, last_class) = (letter, class);
+        is_nfkc && is_in_order && !may_be_composed && !is_changed
+    })
 }
 
 /// Han and Hangul.
@@ -117,7 +131,10 @@ fn without_titles(mut name: &str) -> &str {
 
 fn after_a_title(name: &str) -> Option<&str> {
     static TITLES: LazyLock<Vec<&str>> = LazyLock::new(|| TITLES_BEFORE.split_whitespace().collect());
-    let rest = TITLES.iter().find_map(|title| name.strip_prefix(title))?.trim_start();
+    let rest = TITLES
+        .iter()
+        .find_map(|title| begins_with(name.as_bytes(), title.as_bytes()).then(|| &name[title.len()..]))?
+        .trim_start();
     (starts_a_syllable(rest) && rest.chars().count() > 1).then_some(rest)
 }
 
@@ -125,8 +142,8 @@ fn before_a_title(name: &str) -> Option<&str> {
     static TITLES: LazyLock<Vec<(&str, usize)>> = LazyLock::new(|| {
         TITLES_AFTER.iter().flat_map(|&(titles, fewest)| titles.split(' ').map(move |it| (it, fewest))).collect()
     });
-    let (rest, fewest) =
-        TITLES.iter().find_map(|&(title, fewest)| Some((name.strip_suffix(title)?.trim_end(), fewest)))?;
+    let mut titles = TITLES.iter().filter(|(title, _)| title.as_bytes().last() == name.as_bytes().last());
+    let (rest, fewest) = titles.find_map(|&(title, fewest)| Some((name.strip_suffix(title)?.trim_end(), fewest)))?;
     (rest.chars().filter(|letter| letter.is_alphabetic()).count() >= fewest).then_some(rest)
 }
 

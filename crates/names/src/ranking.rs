@@ -23,6 +23,27 @@ const MAX_FURTHER_CANDIDATES: usize = 1000;
 /// So many candidates are fetched from memory at once.
 const PREFETCHED: usize = 128;
 
+/// A search with a `min_score` scores at most this many candidates before it begins to pass over strangers.
+const ALWAYS_SCORED: usize = 100;
+/// It looks at no more candidates than this.
+const MAX_CANDIDATES: usize = 1 << 16;
+
+/// What a search asks for.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Query {
+    pub name: String,
+    pub limit: usize,
+    /// Above `THRESHOLD`, the search is for all that score this much, and looks further as long as it finds any.
+    pub min_score: f32,
+}
+
+impl Query {
+    /// The best, however unlike they are.
+    pub fn best(name: &str, limit: usize) -> Self {
+        Self { name: name.into(), limit, min_score: THRESHOLD }
+    }
+}
+
 /// Shows the mention with that number to a visitor, unless it has been lost.
 pub(crate) type Reader<'a> = &'a dyn Fn(u32, &mut dyn FnMut(Saved));
 
@@ -36,8 +57,7 @@ struct Found {
 
 /// The answer to one search.
 pub(crate) struct Ranking {
-    pub query: String,
-    pub limit: usize,
+    pub query: Query,
     /// The mentions that it was drawn from.
     pub among: Range<u32>,
     /// The best first, and at most `limit`.
@@ -50,6 +70,7 @@ pub(crate) struct Ranking {
 struct Scorer<'a> {
     sought: &'a Sought,
     frequencies: &'a Frequencies,
+    min_score: f32,
     listed: HashSet<(floodline_record::RecordId, String, String), FixedState>,
     scores: HashMap<String, (Likeness, f32), FixedState>,
     found: Vec<Found>,
@@ -58,9 +79,9 @@ struct Scorer<'a> {
 }
 
 impl<'a> Scorer<'a> {
-    fn new(sought: &'a Sought, frequencies: &'a Frequencies) -> Self {
-        let (listed, scores) = Default::default();
-        Self { sought, frequencies, listed, scores, found: Vec::new(), namesakes: 0, agreeing: 0 }
+    fn new(sought: &'a Sought, frequencies: &'a Frequencies, query: &Query) -> Self {
+        let ((listed, scores), min_score) = (Default::default(), query.min_score.max(THRESHOLD));
+        Self { sought, frequencies, min_score, listed, scores, found: Vec::new(), namesakes: 0, agreeing: 0 }
     }
 
     fn score(&mut self, number: u32, mention: Mention) {
@@ -73,7 +94,7 @@ impl<'a> Scorer<'a> {
         let (likeness, rank) = *known.or_insert_with(|| self.sought.likeness(&mention.name, &population));
         self.namesakes += usize::from(likeness.score == 1.0);
         self.agreeing += usize::from(rank >= AGREEING_RANK);
-        self.found.extend((likeness.score >= THRESHOLD).then_some(Found { rank, number, mention, likeness }));
+        self.found.extend((likeness.score >= self.min_score).then_some(Found { rank, number, mention, likeness }));
     }
 
     /// The best, and whether there were others.
@@ -85,16 +106,69 @@ impl<'a> Scorer<'a> {
     }
 }
 
-impl Ranking {
-    pub fn new(inverted: &InvertedIndex, read: Reader, query: &str, limit: usize) -> Self {
+/// What a search does with its next candidate.
+enum Next {
+    Score,
+    /// Score it unless it is plainly a stranger's.
+    Sift,
+    /// Score it only if it may be one word with a title, which the postings cannot tell from a longer name.
+    SiftForOneWord,
+    Stop {
+        has_more: bool,
+    },
+}
+
+/// How far a search has got.
+#[derive(Default)]
+struct Progress {
+    /// The distinct mentions that it has scored or passed over.
+    met: usize,
+    /// How many of those it had met when it last found one.
+    met_at_last_hit: usize,
+}
+
+impl Scorer<'_> {
+    fn next(&self, Progress { met, met_at_last_hit }: &Progress, limit: usize, has_same_words: bool) -> Next {
         let enough = limit.saturating_add(SPARE_CANDIDATES);
+        if self.namesakes >= limit {
+            Next::Stop { has_more: true }
+        } else if has_same_words {
+            Next::Score
+        } else if self.min_score == THRESHOLD {
+            match met.checked_sub(enough) {
+                None => Next::Score,
+                Some(further) if self.agreeing < limit && further < MAX_FURTHER_CANDIDATES => Next::Sift,
+                Some(_) => Next::Stop { has_more: true },
+            }
+        } else if self.found.len() >= enough || *met >= MAX_CANDIDATES {
+            Next::Stop { has_more: true }
+        } else if *met < enough.min(ALWAYS_SCORED) {
+            Next::Score
+        } else if met - met_at_last_hit < ALWAYS_SCORED + MAX_FURTHER_CANDIDATES {
+            Next::Sift
+        } else if self.sought.name().is_one_word() {
+            Next::SiftForOneWord
+        } else {
+            Next::Stop { has_more: false }
+        }
+    }
+}
+
+impl Ranking {
+    pub fn new(inverted: &InvertedIndex, read: Reader, query: &Query) -> Self {
+        let (name, limit, is_for_all) = (&query.name, query.limit, query.min_score > THRESHOLD);
+        let enough =
+            if is_for_all { limit.min(MAX_FURTHER_CANDIDATES) } else { limit }.saturating_add(SPARE_CANDIDATES);
         let mut room = enough.saturating_mul(4).saturating_add(MAX_FURTHER_CANDIDATES);
-        let (mut candidates, frequencies) = inverted.shortlist(query, room, Reach::BySound);
-        let sought = Sought::new(query, words(query), frequencies.weights.clone());
-        let (mut scorer, mut strangers) = (Scorer::new(&sought, &frequencies), Strangers::new(query, sought.name()));
+        let (mut candidates, frequencies) = inverted.shortlist(name, room, Reach::BySound);
+        let sought = Sought::new(name, words(name), frequencies.weights.clone());
+        let (mut scorer, mut strangers) =
+            (Scorer::new(&sought, &frequencies, query), Strangers::new(name, sought.name()));
         let (mut numbers, mut passed_over) = <(HashSet<u32, FixedState>, HashSet<u64, FixedState>)>::default();
         numbers.reserve(candidates.len());
         passed_over.reserve(candidates.len());
+        // A name of one word agrees with any that has it.
+        let (least_shared, mut progress) = (if sought.name().is_one_word() { 1 } else { 2 }, Progress::default());
         // Repeated mentions can use up the candidates. Then there is another round, with room for more.
         let has_unread = 'rounds: loop {
             for (at, &(estimate, number)) in candidates.iter().enumerate() {
@@ -104,38 +178,43 @@ impl Ranking {
                 if !numbers.insert(number) {
                     continue;
                 }
-                let met = scorer.listed.len() + passed_over.len();
-                let is_further = met >= enough && estimate != SAME_WORDS;
-                let is_done = scorer.agreeing >= limit || met >= enough.saturating_add(MAX_FURTHER_CANDIDATES);
-                if scorer.namesakes >= limit || (is_further && is_done) {
-                    break 'rounds true;
-                }
-                read(number, &mut |saved| {
-                    if is_further && str::from_utf8(saved.2).is_ok_and(|name| strangers.has_fewer_in_common(name, 2)) {
+                let least = match scorer.next(&progress, limit, estimate == SAME_WORDS) {
+                    Next::Score => None,
+                    Next::Sift => Some(least_shared),
+                    Next::SiftForOneWord => Some(usize::MAX),
+                    Next::Stop { has_more } => break 'rounds has_more,
+                };
+                let hits = scorer.found.len();
+                read(number, &mut |saved| match (least, str::from_utf8(saved.2)) {
+                    (Some(least), Ok(name)) if strangers.has_fewer_in_common(name, least) => {
                         passed_over.insert(FixedState::default().hash_one(saved));
-                    } else {
-                        scorer.score(number, mention_in(saved));
                     }
+                    _ => scorer.score(number, mention_in(saved)),
                 });
+                progress.met = scorer.listed.len() + passed_over.len();
+                if scorer.found.len() > hits {
+                    progress.met_at_last_hit = progress.met;
+                }
             }
             if candidates.len() < room {
                 break false;
             }
             room = room.saturating_mul(16);
-            candidates = inverted.shortlist(query, room, Reach::BySound).0;
+            candidates = inverted.shortlist(name, room, Reach::BySound).0;
         };
         let (found, has_others) = scorer.into_best(limit);
-        let has_more = has_unread || has_others || !passed_over.is_empty();
-        Self { query: query.into(), limit, among: inverted.among(), found, has_more, frequencies }
+        let has_more = has_unread || has_others || !(is_for_all || passed_over.is_empty());
+        Self { query: query.clone(), among: inverted.among(), found, has_more, frequencies }
     }
 
     /// The hits, with those among the mentions that have been added since, up to number `end`.
     /// It also says whether a higher limit could give others.
     pub fn hits(&self, read: Reader, end: u32) -> (Vec<(Mention, Likeness)>, bool) {
         let (found, has_others) = if self.among.end < end {
-            let sought = Sought::new(&self.query, words(&self.query), self.frequencies.weights.clone());
-            let mut scorer = Scorer::new(&sought, &self.frequencies);
-            let mut strangers = Strangers::new(&self.query, sought.name());
+            let name = &self.query.name;
+            let sought = Sought::new(name, words(name), self.frequencies.weights.clone());
+            let mut scorer = Scorer::new(&sought, &self.frequencies, &self.query);
+            let mut strangers = Strangers::new(name, sought.name());
             for number in (self.among.end..end).rev() {
                 read(number, &mut |saved| {
                     if !strangers.has_fewer_in_common(&String::from_utf8_lossy(saved.2), 1) {
@@ -145,7 +224,7 @@ impl Ranking {
             }
             let key = |it: &Mention| (it.record, it.field.clone(), it.name.clone());
             scorer.found.extend(self.found.iter().filter(|it| !scorer.listed.contains(&key(&it.mention))).cloned());
-            scorer.into_best(self.limit)
+            scorer.into_best(self.query.limit)
         } else {
             (self.found.clone(), false)
         };

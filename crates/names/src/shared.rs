@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuar
 
 use crate::Mention;
 use crate::pages::saved_form;
-use crate::ranking::Ranking;
+use crate::ranking::{Query, Ranking};
 use crate::shortlist::InvertedIndex;
 
 /// Posting waits for every search in progress, so a searcher posts only once this many mentions are waiting.
@@ -78,8 +78,8 @@ impl Shared {
     }
 
     /// A ranking that was drawn from all but the last few of these mentions.
-    pub fn prepared(&self, query: &str, limit: usize, mentions: Range<u32>) -> Option<Arc<Ranking>> {
-        let latest = self.all_prepared().iter().find(|it| it.query == query && it.limit == limit).cloned();
+    pub fn prepared(&self, query: &Query, mentions: Range<u32>) -> Option<Arc<Ranking>> {
+        let latest = self.all_prepared().iter().find(|it| it.query == *query).cloned();
         latest.filter(|it| it.among.start == mentions.start && mentions.end - it.among.end <= MAX_LATER_MENTIONS)
     }
 }
@@ -97,13 +97,13 @@ impl Searcher {
         self.0.upgrade().is_some_and(is_large)
     }
 
-    /// The arguments are those of `NameIndex::search`.
-    pub fn prepare(&self, query: &str, limit: usize) {
+    /// The query is that of `NameIndex::search_some`.
+    pub fn prepare(&self, query: &Query) {
         let Some(shared) = self.0.upgrade() else { return };
         let inverted = shared.read_all_but(MAX_UNPOSTED);
         let Some(resident) = &inverted.resident else { return };
-        if shared.prepared(query, limit, inverted.among()).is_none_or(|it| it.among != inverted.among()) {
-            let ranking = Ranking::new(&inverted, &|number, visit| resident.visit(number, visit), query, limit);
+        if shared.prepared(query, inverted.among()).is_none_or(|it| it.among != inverted.among()) {
+            let ranking = Ranking::new(&inverted, &|number, visit| resident.visit(number, visit), query);
             let mut prepared = shared.all_prepared();
             prepared.truncate(MAX_PREPARED - 1);
             prepared.push_front(Arc::new(ranking));

@@ -3,6 +3,7 @@
 use any_ascii::any_ascii_char;
 use smallvec::SmallVec;
 
+use crate::characters::Character;
 use crate::normal::{is_syllable, normal_form};
 use crate::writing::Writing;
 
@@ -29,9 +30,16 @@ pub(crate) fn words(name: &str) -> Vec<Word> {
 
 /// The words that a part without spaces gives in any name, unless that depends on whether it stands alone.
 pub(crate) fn words_of_part(part: &str) -> Option<Vec<Word>> {
-    // The normal form drops titles and spaces only in the scripts from Thai on.
-    let stands_alone = part.chars().all(|letter| letter < '\u{e00}' || Writing::of(letter) == Writing::Latin);
-    Some(words(part)).filter(|words| words[0][..] != *b"0" && stands_alone)
+    Some(words(part)).filter(|words| words[0][..] != *b"0" && stands_alone(part))
+}
+
+/// Whether a part without spaces gives the same words in any name. The normal form drops titles and spaces only in the
+/// scripts from Thai on, and not in Georgian or Ethiopic.
+pub(crate) fn stands_alone(part: &str) -> bool {
+    part.chars().all(|letter| {
+        matches!(letter, ..'\u{e00}' | '\u{10a0}'..='\u{10ff}' | '\u{1200}'..='\u{139f}')
+            || Character::of(letter).writing == Writing::Latin
+    })
 }
 
 /// As `words`, with the writing that each was in.
@@ -56,7 +64,7 @@ pub fn written_words(name: &str) -> Vec<(Word, Writing)> {
             word.extend(any_ascii_char(letter).bytes().filter(u8::is_ascii_alphanumeric));
         }
         unvowelled |= omits_vowels(letter);
-        writing = writing.max(Writing::of(letter));
+        writing = writing.max(Character::of(letter).writing);
         if (parts_words(letter) || std::mem::take(&mut family_first)) && !word.is_empty() {
             word.truncate(MAX_LETTERS);
             if std::mem::take(&mut unvowelled) {

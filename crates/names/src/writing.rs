@@ -27,9 +27,6 @@ impl Writing {
     pub(crate) fn of(letter: char) -> Self {
         match letter {
             ..'\u{370}' | '\u{1e00}'..='\u{1eff}' | '\u{ff21}'..='\u{ff5a}' => Self::Latin,
-            // The commonest letters are spared the slow test that follows.
-            '\u{400}'..='\u{481}' => Self::Cyrillic,
-            '\u{621}'..='\u{64a}' => Self::Arabic,
             _ if !letter.is_alphabetic() => Self::Latin,
             '\u{400}'..='\u{52f}' => Self::Cyrillic,
             '\u{590}'..='\u{5ff}' | '\u{fb1d}'..='\u{fb4f}' => Self::Hebrew,

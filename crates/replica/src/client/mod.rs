@@ -91,6 +91,7 @@ pub(crate) struct Clients {
     /// What came with the hub's answer that is being dealt with.
     pub held_back_at_hub: Option<HeldBack>,
     paging: Paging,
+    news: news::RecentNews,
 }
 
 struct Pending {

@@ -3,12 +3,15 @@
 //! No device knows where it is, so a hub that has left its camp can make that camp's news look fresh. The hub is therefore
 //! always named: "the last word from north-desk is 3 hours old" is true wherever that laptop has gone.
 
+use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use floodline_api::CampNews;
-use floodline_fleet::{CampId, DistrictId};
+use floodline_fleet::{CampId, DistrictId, DistrictMap};
 use floodline_record::{DeviceId, Timestamp};
 
+use super::Presenter;
 use crate::log::{UNDATED, is_in_the_future};
 use crate::membership::Membership;
 use crate::version::Stream;
@@ -43,6 +46,54 @@ impl Latest {
         let sources = [Some(Source::Hub(writer)), camp.map(Source::Camp), district.map(Source::District)];
         let &(age, hub) = sources.iter().flatten().filter_map(|source| self.0.get(source)).min()?;
         Some((age, membership.name(hub)))
+    }
+}
+
+/// What a shelter last said of its news. A province has thousands of streams, and going through them costs as much as the
+/// rest of a search.
+#[derive(Default)]
+pub(super) struct RecentNews(RefCell<Said>);
+
+#[derive(Default)]
+struct Said {
+    /// The time, the device's district and its counts of rulings and of certificates, from which the rest was worked out.
+    as_of: (Timestamp, Option<DistrictId>, [u64; 2]),
+    map: Option<Arc<DistrictMap>>,
+    written: BTreeMap<Stream, Timestamp>,
+    latest: Option<Arc<Latest>>,
+    by_camp_or_district: Option<Vec<CampNews>>,
+}
+
+impl RecentNews {
+    /// Nothing on a phone, which has few requests and little memory.
+    fn said(&self, presenter: &Presenter, own: Option<DistrictId>) -> Option<RefMut<'_, Said>> {
+        if presenter.local.has_cache() {
+            return None;
+        }
+        let (News { membership, wall, written }, mut said) = (presenter.news(), self.0.borrow_mut());
+        let as_of = (wall, own, [membership.revision, membership.admitted()]);
+        let is_same_map = said.map.as_ref().map(Arc::as_ptr) == membership.map.as_ref().map(Arc::as_ptr);
+        let is_same_news = said.written == *written;
+        if !is_same_news {
+            said.written.clone_from(written);
+        }
+        if said.as_of != as_of || !is_same_map || !is_same_news {
+            (said.as_of, said.map, said.latest, said.by_camp_or_district) = (as_of, membership.map.clone(), None, None);
+        }
+        Some(said)
+    }
+
+    /// As `News::latest`.
+    pub fn latest(&self, presenter: &Presenter, own: Option<DistrictId>) -> Arc<Latest> {
+        let work_out = || Arc::new(presenter.news().latest(own));
+        self.said(presenter, own).map_or_else(work_out, |mut said| said.latest.get_or_insert_with(work_out).clone())
+    }
+
+    /// As `News::by_camp_or_district`.
+    pub fn by_camp_or_district(&self, presenter: &Presenter, own: Option<DistrictId>) -> Vec<CampNews> {
+        let work_out = || presenter.news().by_camp_or_district(own);
+        let remembered = |mut said: RefMut<Said>| said.by_camp_or_district.get_or_insert_with(work_out).clone();
+        self.said(presenter, own).map_or_else(work_out, remembered)
     }
 }
 

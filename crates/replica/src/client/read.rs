@@ -173,7 +173,13 @@ impl Replica {
         if self.cache.keeps(id) {
             replaced_bodies::let_go(&mut *self.cx.disk, id, &record);
         }
-        let mut view = self.view(&self.presenter().news().latest(self.districts.own()), id, &record, &bodies, copy_of);
+        let mut view = self.view(
+            &self.clients.news.latest(&self.presenter(), self.districts.own()),
+            id,
+            &record,
+            &bodies,
+            copy_of,
+        );
         view.pending_values =
             pending::pending_values(&self.membership, &self.outdated, self.me.device, id, &record, &bodies);
         let is_whole = view.kind.is_some() && view.pending.is_empty() && !view.outdated;
@@ -246,6 +252,7 @@ impl Replica {
         if scope != Scope::AllArrived {
             own.extend(self.cache.search(&*self.cx.disk, &search.name));
         }
+        own.retain(|(_, likeness)| likeness.score >= search.min_score);
         own.sort_by(|a, b| b.1.score.total_cmp(&a.1.score));
         let theirs: BTreeSet<_> = matches.iter().map(|found| (found.record, &found.field, &found.name)).collect();
         let own = own.into_iter().zip(1..).skip((search.skip / OWN_STEP) as usize);
@@ -266,7 +273,7 @@ impl Replica {
         });
 
         let (mut hits, mut own_read) = (Vec::new(), search.skip / OWN_STEP);
-        let (latest, mut shown) = (self.presenter().news().latest(self.districts.own()), Vec::new());
+        let (latest, mut shown) = (self.clients.news.latest(&self.presenter(), self.districts.own()), Vec::new());
         for (Match { record, field, name, likeness, copy, resume_at, .. }, own_count) in merged {
             let chosen = self.choose(record, copy.clone());
             let is_current = match &chosen {
@@ -354,7 +361,7 @@ impl Replica {
             next = listed.last().map(|&(id, ..)| id);
         }
         self.recorder().note_versions(listed.iter().map(|(id, record, _)| (*id, record)));
-        let latest = self.presenter().news().latest(self.districts.own());
+        let latest = self.clients.news.latest(&self.presenter(), self.districts.own());
         let records =
             listed.into_iter().map(|(id, record, of)| self.view(&latest, id, &record, &BTreeMap::new(), of)).collect();
         Ok(Listing { records, next, coverage: self.coverage(scope, self.source()) })
@@ -377,7 +384,7 @@ impl Replica {
         let copies = ids.into_iter().map(|id| Some((id, self.choose(id, None)?.0)));
         let copies = Option::<Vec<_>>::from_iter(copies).ok_or(Refusal::CatchingUp)?;
         self.recorder().note_versions(copies.iter().map(|(id, record)| (*id, record)));
-        let latest = self.presenter().news().latest(self.districts.own());
+        let latest = self.clients.news.latest(&self.presenter(), self.districts.own());
         let records = copies.iter().map(|(id, copy)| self.view(&latest, *id, copy, &BTreeMap::new(), None)).collect();
         Ok(ChangedRecords { records, cursor: cursor.text(&fleet), more: !cursor.is_at_end_of(&self.log), rewound })
     }
@@ -394,7 +401,7 @@ impl Replica {
             scope,
             copy_of: source.filter(|_| scope != Scope::OwnRecords),
             held_back,
-            news: self.presenter().news().by_camp_or_district(self.districts.own()),
+            news: self.clients.news.by_camp_or_district(&self.presenter(), self.districts.own()),
         }
     }
 

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Create, Edit, EntryId, Kind, RecordId, RecordView, Request, SAME, WITHHELD, WITHHELD_AS};
-use floodline_names::{Agreement, compare};
+use floodline_names::Agreement;
 use floodline_sheets::{Flaw, Row, Sheet, comparable, one_line};
 use serde_json::{Value, json};
 
@@ -17,6 +17,7 @@ use super::people::{ASKED_TO_WITHHOLD, elements};
 use super::plan::Fields;
 use super::{people, rows, stay};
 use crate::age::Age;
+use crate::device::Extent;
 use crate::entry::Entry;
 use crate::exchange::Import;
 use crate::exchange::pfif::{Element, our_status, source_of};
@@ -92,8 +93,12 @@ impl Facts {
     /// The entries that these facts are about, with their records.
     async fn entries(&self, import: &Import) -> Outcome<Vec<(Entry, RecordView)>> {
         let (Import { device, now, .. }, mut entries) = (import, BTreeMap::new());
-        let hits = if self.name.is_empty() { Vec::new() } else { device.matches(&self.name).await?.hits };
-        for hit in hits.into_iter().filter(|hit| compare(&self.name, &hit.name) == Agreement::Same) {
+        let hits = if self.name.is_empty() {
+            Vec::new()
+        } else {
+            device.agreeing(&self.name, Agreement::Same, Extent::All).await?.hits
+        };
+        for hit in hits {
             let entry =
                 Entry::of_hit(&hit, *now).filter(|it| it.could_be(self.ages(), self.sex, YEARS_OUT_FOR_A_STRANGER));
             entries.extend(entry.zip(hit.summary).map(|it| (it.0.id.clone(), it)));
