@@ -12,6 +12,8 @@ pub struct Follow {
     pub cursor: Option<String>,
     /// How many updates the page covers: 500 if left out, and otherwise the nearest number from 1 to 2,000.
     pub limit: Option<u32>,
+    /// Without a `cursor`, skip all that the shelter has now. The page is then empty, and its cursor leads to later changes.
+    pub from_now: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_api::{
-    Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, Locate, MAX_RESULTS, MarkedEntry, Marks, Overview,
-    Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, SortKey, Stage, Status, UpdateId,
-    Window, Written,
+    ChangedRecords, Create, Doubt, Edit, EntryId, Follow, Found, Kind, Links, List, Listing, Locate, MAX_RESULTS,
+    MarkedEntry, Marks, Overview, Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session,
+    SortKey, Stage, Status, UpdateId, Window, Written,
 };
 use floodline_fleet::Role;
 use floodline_names::{Agreement, LIKELY, Name, THRESHOLD};
@@ -373,6 +373,11 @@ impl Device {
             next = listing.next.map(Some);
         }
         Ok(())
+    }
+
+    /// The next page of the feed of changes, or without a cursor only the cursor of its present end.
+    pub async fn changes(&self, cursor: Option<String>) -> Outcome<ChangedRecords> {
+        ask!(self, Request::Changes(Follow { cursor, limit: Some(LIST_PAGE), from_now: true }), Changes)
     }
 
     pub async fn stage(&self, update: UpdateId) -> Outcome<Stage> {

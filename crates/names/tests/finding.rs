@@ -1,7 +1,7 @@
 //! What a family can type, and what the index keeps.
 
 use floodline_disk::{Disk, MemoryDisk, Table};
-use floodline_names::{Agreement, LIKELY, Mention, NameIndex, THRESHOLD, compare, similarity};
+use floodline_names::{Agreement, LIKELY, Mention, NameIndex, Query, THRESHOLD, compare, similarity};
 use floodline_record::RecordId;
 
 fn mention(seq: u32, name: &str) -> Mention {
@@ -204,4 +204,27 @@ fn a_loose_transliteration_is_found_however_many_words_are_nearer() {
         }
         assert!(records(&index, &disk, query, 30).contains(&0), "{query}");
     }
+}
+
+#[test]
+fn a_search_with_a_least_score_gives_every_name_that_agrees_and_says_when_there_are_no_more() {
+    let given = "Mary Marie Maria Mario Molly Mrs M. Karim Kareem Fatima Мария محمد Md Anna Bill William".split(' ');
+    let family = Vec::from_iter("Smith Smyth Schmidt Khan Kahn Смит خان Okafor Ruiz Walsh Maria".split(' '));
+    let mut names =
+        Vec::from_iter(given.flat_map(|given| family.iter().map(move |family| format!("{given} {family}"))));
+    let queries = Vec::from_iter(names.iter().step_by(7).cloned().chain(["Maria".into()]));
+    // These are newer, and share one word with many of the queries.
+    names.extend((0..3000).map(|number| format!("{} {}", ["Maria", "Khan"][number as usize % 2], stranger(number))));
+    let (mut index, disk) = crowd(0);
+    names.iter().zip(0..).for_each(|(name, seq)| index.add(mention(seq, name)));
+    for query in &queries {
+        let (found, has_more) =
+            index.search_some(&disk, &Query { name: query.clone(), limit: 5000, min_score: LIKELY });
+        assert!(!has_more && found.iter().all(|(_, likeness)| likeness.score >= LIKELY), "{query}");
+        for name in names.iter().filter(|name| compare(query, name) >= Agreement::Possible) {
+            assert!(found.iter().any(|(mention, _)| mention.name == *name), "{query} misses {name}");
+        }
+    }
+    let few = Query { name: "Mary Smith".into(), limit: 3, min_score: LIKELY };
+    assert!(matches!(index.search_some(&disk, &few), (found, true) if found.len() == 3));
 }

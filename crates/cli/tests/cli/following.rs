@@ -10,7 +10,7 @@ use crate::site::Site;
 
 fn changes(site: &Site, token: &str, cursor: Option<&String>) -> ChangedRecords {
     let mut client = Client::new(&format!("http://{}", site.addresses("desk").api.unwrap()), token);
-    match client.ask(&Request::Changes(Follow { cursor: cursor.cloned(), limit: None })).unwrap().result {
+    match client.ask(&Request::Changes(Follow { cursor: cursor.cloned(), ..Follow::default() })).unwrap().result {
         Ok(Reply::Changes(page)) => page,
         other => panic!("{other:?}"),
     }

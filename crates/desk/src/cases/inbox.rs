@@ -1,8 +1,8 @@
 //! Finds the records on which other camps have left notices that nobody here has read.
 //!
 //! The records say what is unread. A shelter finds them by following its changes. Whenever it may have missed one, as at
-//! a start, it reads every record, since a notice for this camp can be on any camp's. A large shelter notes when it has
-//! followed its whole log, and a start that finds the same log reads nothing.
+//! a start, it reads every record, since a notice for this camp can be on any camp's. A large shelter notes how far it has
+//! followed its log, so that a start reads only what has changed since.
 //! Most phones hear of no changes, so each looks at the entries that were lately written at its desk.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,24 +30,22 @@ const ENTRIES_A_STEP: usize = 50;
 /// The records with unread notices. A start would not find those of another district again, nor a phone its older ones.
 const ROW: &str = "inbox";
 const CHECKPOINT_ROW: &str = "checkpoint-of-inbox";
-/// A checkpoint is made once the log has stood still for this long, by when the feed has told of all that is in it.
-const STILL_FOR: Duration = Duration::from_secs(3);
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
+/// A checkpoint's cursor is stored this long after it was taken, by when the feed has told of all that is before it.
+const CHECKPOINT_DELAY: Duration = Duration::from_secs(3);
+/// A cursor grows with the fleet, so one is stored no more often than this.
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(60);
 /// The records of a shorter log are read in under a second.
 const FEWEST_ENTRIES_FOR_A_CHECKPOINT: u64 = 20_000;
 
-/// One state of one device's log. Another release may find other notices in it.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct LogState {
+/// How far one device's log has been followed. Another release may find other notices in it.
+#[derive(Serialize, Deserialize)]
+struct Checkpoint {
     release: String,
     device: DeviceId,
-    entries: u64,
-}
-
-impl LogState {
-    async fn of(device: &Device) -> Outcome<Self> {
-        let (release, entries) = (env!("CARGO_PKG_VERSION").into(), device.status().await?.entries);
-        Ok(Self { release, device: device.handle.claims().device, entries })
-    }
+    cursor: String,
+    /// The records that had unread notices.
+    unread: Vec<RecordId>,
 }
 
 /// How many unread notices each entry has.
@@ -126,8 +124,8 @@ struct Collector {
     /// Nothing has been missed but what came before the start.
     may_resume: bool,
     needs_a_checkpoint: bool,
-    /// The log at the last try, if the feed has been silent since.
-    last_state: Option<LogState>,
+    /// The cursor for the next checkpoint.
+    cursor: Option<String>,
 }
 
 /// Runs until the device stops.
@@ -144,9 +142,9 @@ pub async fn collect(device: Device, inbox: Arc<Inbox>) {
         stored: Vec::new(),
         may_resume: true,
         needs_a_checkpoint: true,
-        last_state: None,
+        cursor: None,
     };
-    let mut checkpoints = interval(STILL_FOR);
+    let mut checkpoints = interval(CHECKPOINT_DELAY);
     checkpoints.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let is_routine = tokio::select! {
@@ -158,10 +156,10 @@ pub async fn collect(device: Device, inbox: Arc<Inbox>) {
                 received if collector.take(received.as_ref().ok()) => false,
                 _ => continue,
             },
-            _ = checkpoints.tick(), if collector.needs_a_checkpoint && collector.device.is_shelter() => {
+            _ = checkpoints.tick(), if collector.is_checkpoint_due() => {
                 // A failure costs only time at the next start.
                 let _ = collector.make_checkpoint().await;
-                checkpoints.reset();
+                checkpoints.reset_after(if collector.cursor.is_some() { CHECKPOINT_DELAY } else { CHECKPOINT_EVERY });
                 continue;
             }
         };
@@ -174,9 +172,9 @@ pub async fn collect(device: Device, inbox: Arc<Inbox>) {
 impl Collector {
     /// Returns whether there is anything to read at once. `changes` is missing if the feed has skipped some.
     fn take(&mut self, changes: Option<&Changes>) -> bool {
-        (self.needs_a_checkpoint, self.last_state) = (true, None);
+        self.needs_a_checkpoint = true;
         let Some(Changes::Written(changes)) = changes else {
-            (self.must_read_all, self.may_resume) = (true, false);
+            (self.must_read_all, self.may_resume, self.cursor) = (true, false, None);
             return false;
         };
         let is_only_imported = |change: &&Change| {
@@ -190,26 +188,44 @@ impl Collector {
         !self.changed.is_empty() || !self.unread.is_empty()
     }
 
+    fn is_checkpoint_due(&self) -> bool {
+        (self.needs_a_checkpoint || self.cursor.is_some()) && !self.must_read_all && self.device.is_shelter()
+    }
+
+    /// One call takes a cursor, and a later one stores it.
     async fn make_checkpoint(&mut self) -> Outcome<()> {
         let device = self.device.new_session();
-        let state = LogState::of(&device).await?;
-        let is_still = self.last_state.replace(state.clone()).is_some_and(|last| last == state);
-        if state.entries < FEWEST_ENTRIES_FOR_A_CHECKPOINT {
+        if self.cursor.is_none() {
+            if device.status().await?.entries >= FEWEST_ENTRIES_FOR_A_CHECKPOINT {
+                self.cursor = Some(device.changes(None).await?.cursor);
+            }
             self.needs_a_checkpoint = false;
-        } else if is_still && !self.must_read_all && self.changed.is_empty() && self.unread.is_empty() {
-            let checkpoint = (state, Vec::from_iter(self.inbox.entries().into_iter().map(|entry| entry.record)));
-            self.needs_a_checkpoint = false;
+        } else if let Some(cursor) = self.cursor.take_if(|_| self.changed.is_empty() && self.unread.is_empty()) {
+            let unread = Vec::from_iter(self.inbox.entries().into_iter().map(|entry| entry.record));
+            let checkpoint =
+                Checkpoint { release: RELEASE.into(), device: device.handle.claims().device, cursor, unread };
             device.rows(move |rows| rows.put(CHECKPOINT_ROW, &checkpoint)).await?;
         }
         Ok(())
     }
 
-    /// Takes up the records that had unread notices at the checkpoint, if the log is still as it was then.
+    /// Takes up the records that had unread notices at the checkpoint, and those that have changed since. Returns whether
+    /// it could.
     async fn resume(&mut self, device: &Device) -> Outcome<bool> {
-        let checkpoint = device.rows(|rows| Ok(rows.get::<(LogState, Vec<RecordId>)>(CHECKPOINT_ROW))).await?;
-        let Some((state, records)) = checkpoint.filter(|_| self.may_resume) else { return Ok(false) };
-        self.unread.extend(records);
-        Ok(state == LogState::of(device).await?)
+        let checkpoint = device.rows(|rows| Ok(rows.get::<Checkpoint>(CHECKPOINT_ROW))).await?;
+        let is_ours = |it: &Checkpoint| it.release == RELEASE && it.device == device.handle.claims().device;
+        let Some(Checkpoint { mut cursor, unread, .. }) = checkpoint.filter(|it| self.may_resume && is_ours(it)) else {
+            return Ok(false);
+        };
+        self.unread.extend(unread);
+        while let Some(page) = device.changes(Some(cursor)).await.ok().filter(|page| page.rewound == 0) {
+            self.changed.extend(page.records.iter().flat_map(entries_in_cases));
+            if !page.more {
+                return Ok(true);
+            }
+            cursor = page.cursor;
+        }
+        Ok(false)
     }
 
     async fn read_all(&mut self, device: &Device) -> Outcome<()> {

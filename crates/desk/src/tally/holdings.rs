@@ -15,7 +15,7 @@ use crate::stock::{in_stock, total_key};
 /// A roster may have hundreds of guests, so few are read in one step.
 const READS_A_STEP: usize = 16;
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Stock {
     /// The item and its unit, as the first of its records has them.
     pub names: Arc<[String; 2]>,

@@ -1,7 +1,7 @@
 //! Running totals of people and stock for each camp.
 //!
 //! The first request starts a task, which counts every record once and then follows the feed of changes. So a later
-//! request reads only what has changed. See journal/sorted-lists.md.
+//! request reads only what has changed. A large shelter stores its sums, to show while it counts after a start. See journal/sorted-lists.md.
 
 mod guests_and_dead;
 mod holdings;
@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use floodline_api::{EntryId, Kind, RecordId};
 use floodline_node::{Changes, Unavailable};
+use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::error::{RecvError, TryRecvError};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -23,6 +24,7 @@ pub use self::reports::Fates;
 use self::reports::{Reports, guests_of};
 use crate::device::Device;
 use crate::problem::Outcome;
+use crate::rows::Rows;
 
 /// So many changed entries are counted again in one step, which then takes about 10 ms.
 const CHANGES_A_STEP: usize = 100;
@@ -35,9 +37,12 @@ const STEPS_WAITED_FOR: usize = 3;
 /// Nothing tells when a writer's certificate arrives after its records. So a request has every record counted again, in
 /// the background, if the last count ended this long ago, and this many times as long ago as it took.
 const RECOUNT_AFTER: (Duration, u32) = (Duration::from_secs(600), 20);
+const ROW: &str = "totals-as-last-counted";
+/// They can take a megabyte, so the sums are stored no more often than this.
+const STORE_EVERY: Duration = Duration::from_secs(600);
 
 /// Camps are named as `Place::key` does.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Sums {
     pub fates: BTreeMap<String, Fates>,
     pub guests: BTreeMap<Arc<str>, i64>,
@@ -47,6 +52,8 @@ pub struct Sums {
     pub is_incomplete: bool,
     /// Some records or changes have yet to be counted.
     pub is_counting: bool,
+    /// They are from before the start, and were right at this time.
+    pub stored_at: Option<i64>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -81,6 +88,8 @@ async fn count(device: Device, mut asked: mpsc::UnboundedReceiver<Asker>) {
     let (mut feed, mut askers) = (device.handle.follow_changes(), Vec::new());
     // There is none after a failure, until somebody asks again.
     let mut running: Option<Counter> = None;
+    let mut stored: Option<Sums> = device.rows(|rows| Ok(rows.get(ROW))).await.ok().flatten();
+    let mut stores_at = Instant::now();
     loop {
         let has_work = running.as_ref().is_some_and(|it| it.sweep.is_some() || it.is_behind());
         tokio::select! {
@@ -110,16 +119,35 @@ async fn count(device: Device, mut asked: mpsc::UnboundedReceiver<Asker>) {
             running = None;
             continue;
         }
+        stored.take_if(|_| counter.recount_at.is_some());
         let is_large = counter.reports.len() + counter.holdings.len() > RECORDS_WAITED_FOR;
         let is_due = |asker: &mut Asker| {
             asker.steps += 1;
-            !counter.is_behind() || (asker.wait == Wait::Briefly && is_large && asker.steps >= STEPS_WAITED_FOR)
+            let has_waited = stored.is_some() || (is_large && asker.steps >= STEPS_WAITED_FOR);
+            !counter.is_behind() || (asker.wait == Wait::Briefly && has_waited)
         };
         let mut sums = None;
         for asker in askers.extract_if(.., is_due) {
-            _ = asker.answer.send(Ok(sums.get_or_insert_with(|| counter.sums()).clone()));
+            let sums = sums.get_or_insert_with(|| stored.clone().unwrap_or_else(|| counter.sums()));
+            _ = asker.answer.send(Ok(sums.clone()));
+        }
+        if is_large && !counter.is_behind() && stores_at <= Instant::now() {
+            stores_at = Instant::now() + STORE_EVERY;
+            // A failure costs only these sums after the next start.
+            let _ = store(&device, Sums { stored_at: Some(device.now()), is_counting: true, ..counter.sums() }).await;
         }
     }
+}
+
+async fn store(device: &Device, sums: Sums) -> Outcome<()> {
+    let put = move |rows: &mut Rows| {
+        rows.put(ROW, &sums)?;
+        if !rows.0.has_room_to_spare() {
+            rows.delete(ROW);
+        }
+        Ok(())
+    };
+    device.rows(put).await
 }
 
 /// One pass over every record.
@@ -241,6 +269,7 @@ impl Counter {
             stock: self.holdings.stock(),
             is_incomplete: self.reports.is_incomplete() || self.holdings.is_incomplete(),
             is_counting: self.is_behind(),
+            stored_at: None,
         };
         self.reports.corrections.apply(&mut sums, |guest| self.holdings.is_repeated(guest));
         sums

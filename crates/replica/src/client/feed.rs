@@ -24,6 +24,10 @@ fn checksum(fleet: &PublicKey, bytes: &[u8]) -> [u8; 8] {
 }
 
 impl Cursor {
+    pub fn at_end_of(log: &Log) -> Self {
+        Self(log.vector().clone())
+    }
+
     pub fn parse(text: &str, fleet: &PublicKey) -> Result<Self, Refusal> {
         let bytes = URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
         let checked = bytes.split_last_chunk().filter(|(body, sum)| checksum(fleet, body) == **sum);
@@ -100,7 +104,8 @@ mod tests {
         fn catch_up(&mut self, bed: &mut Testbed, device: usize, limit: u32) -> Result<(usize, u64), Refusal> {
             let (mut came, mut rewound) = (0, 0);
             loop {
-                let request = Request::Changes(Follow { cursor: self.cursor.clone(), limit: Some(limit) });
+                let request =
+                    Request::Changes(Follow { cursor: self.cursor.clone(), limit: Some(limit), from_now: false });
                 let Reply::Changes(page) = bed.try_to_ask(device, request)? else { panic!("that is not a page") };
                 (came, rewound, self.cursor) = (came + page.records.len(), rewound + page.rewound, Some(page.cursor));
                 self.places.extend(page.records.iter().map(|it| (it.id, it.value("place").unwrap().clone())));
@@ -113,6 +118,19 @@ mod tests {
 
     fn valley() -> Testbed {
         Testbed::divided(&[(Shelter, Some(0)), (Shelter, Some(0)), (Truck, Some(0))])
+    }
+
+    #[test]
+    fn a_follower_that_starts_from_now_gets_only_later_changes() {
+        let mut bed = valley();
+        bed.create(0, json!({"place": "Hall"}));
+        let start = Request::Changes(Follow { from_now: true, ..Follow::default() });
+        let Reply::Changes(page) = bed.ask(0, start) else { panic!("that is not a page") };
+        assert!(page.records.is_empty() && !page.more);
+        let later = bed.create(0, json!({"place": "Mill"}));
+        let mut follower = Follower { cursor: Some(page.cursor), ..Follower::default() };
+        assert_eq!(follower.catch_up(&mut bed, 0, 9), Ok((1, 0)));
+        assert_eq!(follower.places, [(later, json!("Mill"))].into());
     }
 
     #[test]

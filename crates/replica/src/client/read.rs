@@ -372,7 +372,11 @@ impl Replica {
             return Err(Refusal::NotAShelter);
         }
         let fleet = self.enrolment.fleet.root;
-        let mut cursor = follow.cursor.as_deref().map_or(Ok(Cursor::default()), |it| Cursor::parse(it, &fleet))?;
+        let mut cursor = match &follow.cursor {
+            Some(cursor) => Cursor::parse(cursor, &fleet)?,
+            None if follow.from_now => Cursor::at_end_of(&self.log),
+            None => Cursor::default(),
+        };
         if self.withholding().is_rolled_back() {
             return Err(Refusal::CatchingUp);
         }

@@ -146,7 +146,9 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let (overview, gaps) = (visit.device.overview().await?, visit.device.gaps().await?);
     let sums = tally::sums(&visit.desk.tally, &visit.desk.device, Wait::Briefly).await?;
     let body = html! {
-        @if sums.is_counting { p.notice.warning { (say!("overview.counting")) } }
+        @if let Some(at) = sums.stored_at {
+            p.notice.warning { (say!("overview.as_last_counted", ago = crate::words::since(at, visit.device.now()))) }
+        } @else if sums.is_counting { p.notice.warning { (say!("overview.counting")) } }
         @if sums.is_incomplete || gaps.is_narrow || gaps.has_held_back { p.notice.warning { (say!("overview.incomplete")) } }
         @for table in Areas::new(&overview).tables(&sums, visit.device.now()) { (table.show()) }
     };
