@@ -25,6 +25,10 @@ const PREFETCHED: usize = 128;
 
 /// A search with a `min_score` scores at most this many candidates before it begins to pass over strangers.
 const ALWAYS_SCORED: usize = 100;
+/// It looks at so many further candidates for each name that scores this much, up to so many of those.
+const FURTHER_FOR_A_NEAR_MISS: usize = 12;
+const NEAR_MISS: f32 = 0.55;
+const MAX_NEAR_MISSES: usize = 250;
 /// It looks at no more candidates than this.
 const MAX_CANDIDATES: usize = 1 << 16;
 
@@ -76,12 +80,23 @@ struct Scorer<'a> {
     found: Vec<Found>,
     namesakes: usize,
     agreeing: usize,
+    near_misses: usize,
 }
 
 impl<'a> Scorer<'a> {
     fn new(sought: &'a Sought, frequencies: &'a Frequencies, query: &Query) -> Self {
         let ((listed, scores), min_score) = (Default::default(), query.min_score.max(THRESHOLD));
-        Self { sought, frequencies, min_score, listed, scores, found: Vec::new(), namesakes: 0, agreeing: 0 }
+        Self {
+            sought,
+            frequencies,
+            min_score,
+            listed,
+            scores,
+            found: Vec::new(),
+            namesakes: 0,
+            agreeing: 0,
+            near_misses: 0,
+        }
     }
 
     fn score(&mut self, number: u32, mention: Mention) {
@@ -94,6 +109,7 @@ impl<'a> Scorer<'a> {
         let (likeness, rank) = *known.or_insert_with(|| self.sought.likeness(&mention.name, &population));
         self.namesakes += usize::from(likeness.score == 1.0);
         self.agreeing += usize::from(rank >= AGREEING_RANK);
+        self.near_misses += usize::from(likeness.score >= NEAR_MISS);
         self.found.extend((likeness.score >= self.min_score).then_some(Found { rank, number, mention, likeness }));
     }
 
@@ -128,6 +144,11 @@ struct Progress {
 }
 
 impl Scorer<'_> {
+    /// How many candidates in a row may fail to score enough. A name with many near misses has its hits further apart.
+    fn patience(&self) -> usize {
+        ALWAYS_SCORED + MAX_FURTHER_CANDIDATES + FURTHER_FOR_A_NEAR_MISS * self.near_misses.min(MAX_NEAR_MISSES)
+    }
+
     fn next(&self, Progress { met, met_at_last_hit }: &Progress, limit: usize, has_same_words: bool) -> Next {
         let enough = limit.saturating_add(SPARE_CANDIDATES);
         if self.namesakes >= limit {
@@ -144,7 +165,7 @@ impl Scorer<'_> {
             Next::Stop { has_more: true }
         } else if *met < enough.min(ALWAYS_SCORED) {
             Next::Score
-        } else if met - met_at_last_hit < ALWAYS_SCORED + MAX_FURTHER_CANDIDATES {
+        } else if met - met_at_last_hit < self.patience() {
             Next::Sift
         } else if self.sought.name().is_one_word() {
             Next::SiftForOneWord

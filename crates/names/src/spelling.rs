@@ -30,16 +30,9 @@ pub(crate) fn words(name: &str) -> Vec<Word> {
 
 /// The words that a part without spaces gives in any name, unless that depends on whether it stands alone.
 pub(crate) fn words_of_part(part: &str) -> Option<Vec<Word>> {
-    Some(words(part)).filter(|words| words[0][..] != *b"0" && stands_alone(part))
-}
-
-/// Whether a part without spaces gives the same words in any name. The normal form drops titles and spaces only in the
-/// scripts from Thai on, and not in Georgian or Ethiopic.
-pub(crate) fn stands_alone(part: &str) -> bool {
-    part.chars().all(|letter| {
-        matches!(letter, ..'\u{e00}' | '\u{10a0}'..='\u{10ff}' | '\u{1200}'..='\u{139f}')
-            || Character::of(letter).writing == Writing::Latin
-    })
+    // The normal form drops titles and spaces only in the scripts from Thai on.
+    let stands_alone = part.chars().all(|letter| letter < '\u{e00}' || Writing::of(letter) == Writing::Latin);
+    Some(words(part)).filter(|words| words[0][..] != *b"0" && stands_alone)
 }
 
 /// As `words`, with the writing that each was in.

@@ -8,9 +8,9 @@ use hashbrown::HashMap;
 
 use crate::lexicon::is_title_or_particle;
 use crate::name::Name;
-use crate::part::{Part, script_of};
-use crate::sounds::{Script, consonant_families};
-use crate::spelling::{Word, at_most, joined, letters, resemblance, sound, stands_alone, words, written_words};
+use crate::part::Part;
+use crate::sounds::consonant_families;
+use crate::spelling::{Word, at_most, joined, letters, resemblance, sound, words, written_words};
 use crate::writing::Writing;
 
 /// As many slips as a name may have when its spaces are ignored.
@@ -104,11 +104,12 @@ impl<'a> Strangers<'a> {
     fn weigh(&self, text: &str) -> Token {
         let special = Token { outward: Outward::default(), is_alike: true, is_special: true };
         let [(word, writing)] = &written_words(text)[..] else { return special };
-        let stands_alone = stands_alone(text);
-        let may_be_initials = word.len() <= 3
-            && script_of(word) == Script::Alphabet
-            && !word[1..].iter().any(|letter| b"aeiouy".contains(letter));
-        if Some(*writing) != self.writing || !stands_alone || may_be_initials || is_title_or_particle(word) {
+        // Titles and spaces in the scripts from Thai on depend on the rest of the name.
+        let stands_alone = *writing == Writing::Latin || text.chars().all(|letter| letter < '\u{e00}');
+        let may_be_initials = word.len() <= 3 && !word[1..].iter().any(|letter| b"aeiouy".contains(letter));
+        // `Name` parts the Arabic article from its word.
+        let is_optional_or_has_an_article = is_title_or_particle(word) || text.starts_with("ال");
+        if Some(*writing) != self.writing || !stands_alone || may_be_initials || is_optional_or_has_an_article {
             return special;
         }
         let (part, its_sound) = (Part::of_word(word, *writing), sound(word));
@@ -130,7 +131,7 @@ mod tests {
     #[test]
     fn no_name_that_agrees_is_taken_for_a_stranger_and_most_others_are() {
         let parts = "Ana Anna Annamaria maria J. KP José O'Neil al-Rashid Rashid Mr Bill William Abdul Rahman \
-            Abdurrahman Иван Ivan გიორგი Giorgi حسن علي Петров 王 王小明 xiao ming राम محمد الرشيد Okafor Esteban Steven Walsh Nguyen";
+            Abdurrahman Иван Ivan Петров 王 王小明 xiao ming राम محمد الرشيد رشيد Okafor Esteban Steven Walsh Nguyen";
         let parts = || parts.split(' ').chain([""]);
         let names = Vec::from_iter(parts().flat_map(|first| parts().map(move |last| format!("{first} {last}"))));
         let parsed = Vec::from_iter(names.iter().map(|name| Name::new(name)));

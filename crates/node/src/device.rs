@@ -1,6 +1,8 @@
 //! The thread that owns the replica.
 
 use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use floodline_api::{Request, Session};
@@ -34,6 +36,7 @@ pub struct Device {
     pub options: Options,
     pub surroundings: Box<dyn Surroundings>,
     pub bell: Bell,
+    pub busy_micros: Arc<AtomicU64>,
     pub time: crate::time::SharedTime,
     pub errands: mpsc::Receiver<Errand>,
     pub events: broadcast::Sender<Event>,
@@ -232,7 +235,10 @@ impl Device {
             (self.open_replica(Box::new(commits.over(store, self.surroundings.pulse())), false)?, Clients::default());
         std::mem::take(unsaved).lower_flag(&self.folder.path, &mut replica).map_err(failure_of)?;
         loop {
-            if let Err(failure) = self.turn(&mut replica, &mut clients, &commits) {
+            let began = Instant::now();
+            let turned = self.turn(&mut replica, &mut clients, &commits);
+            self.busy_micros.fetch_add(began.elapsed().as_micros() as u64, Ordering::Relaxed);
+            if let Err(failure) = turned {
                 self.dismiss(clients, &failure);
                 return Err(failure);
             } else if self.is_stopping {

@@ -1,6 +1,7 @@
 //! How code in the same process asks things of a running device.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use floodline_api::{Reply, Request, Response, Session, Stage, TimeEstimate, UpdateId};
@@ -68,6 +69,7 @@ pub struct Handle {
     pub(crate) search_ahead: SearchAhead,
     /// One permit for each core that searches may use.
     pub(crate) cores: Arc<Semaphore>,
+    pub(crate) busy_micros: Arc<AtomicU64>,
     pub(crate) admission: Option<Arc<Admission>>,
 }
 
@@ -120,6 +122,11 @@ impl Handle {
             Some(admission) => admission.run(work).await,
             None => Ok(work.await),
         }
+    }
+
+    /// How long the replica's thread has worked since the start, for anybody. Work that can wait may give way by it.
+    pub fn busy_for(&self) -> Duration {
+        Duration::from_micros(self.busy_micros.load(Ordering::Relaxed))
     }
 
     /// A subscriber that falls behind is told that it has lagged, which it should take as [`Event::News`].

@@ -198,3 +198,21 @@ fn every_page_shows_hostile_text_as_text_fits_a_phone_and_names_its_controls() {
         check(page);
     }
 }
+
+#[test]
+fn the_kiosk_heeds_a_death_however_many_namesakes_come_before_it() {
+    let (laptop, kiosk) = (Laptop::start(), Browser::phone());
+    let sighting = |name: &str, status: &str, age: u32, place: &str| {
+        laptop.create(Kind::Sighting, json!({ "name": name, "status": status, "age": age, "place": place }))
+    };
+    // The oldest entry, and the least alike, is the last to be read.
+    sighting("Victor Haloran", "dead", 70, "SECRET chapel");
+    (0..300).for_each(|_| _ = sighting("Viktor Halloran", "alive", 30, "Mill"));
+    sighting("Viktor Halloran", "alive", 31, "North school");
+    sighting("Viktor Halloran", "alive", 69, "SECRET bridge");
+
+    kiosk.search(&laptop.url, "Viktor Halloran");
+    kiosk.sees("Viktor Halloran Ask at the desk");
+    kiosk.sees("Viktor Halloran 31 years old Alive North school");
+    kiosk.lacks("SECRET");
+}

@@ -31,6 +31,7 @@ mod protecting;
 mod random_casework;
 mod random_tables;
 mod registers;
+mod restarting;
 mod reuniting;
 mod roll_out;
 mod second_looks;

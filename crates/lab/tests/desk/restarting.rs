@@ -1,0 +1,41 @@
+//! What a large shelter's desk keeps, so that a start need not read every record.
+
+use floodline_api::{Create, Kind, Request};
+use floodline_disk::{Disk, Table};
+use serde_json::json;
+
+use crate::laptop::Laptop;
+use crate::until;
+
+/// Stops the laptop.
+fn desk_row(laptop: &mut Laptop, key: &str) -> Option<Vec<u8>> {
+    laptop.kill();
+    floodline_store::Store::open(&laptop.folder(), laptop.store_settings()).unwrap().get(Table::Desk, key.as_bytes())
+}
+
+#[test]
+fn a_large_shelter_announces_what_came_after_its_checkpoint_and_shows_its_last_totals() {
+    let (north, mut south) = Laptop::two_camps();
+    let write = |count| {
+        let (mut client, fields) =
+            (south.client(), [("item".to_owned(), json!("rice")), ("quantity".into(), json!(1))]);
+        let create = Request::Create(Create { kind: Kind::Supply, about: None, fields: fields.into(), key: None });
+        (0..count).for_each(|_| _ = client.ask(&create).unwrap().result.unwrap());
+    };
+    std::thread::scope(|scope| (0..40).for_each(|_| _ = scope.spawn(|| write(500))));
+    until("the desk has stored both", || {
+        south.start_again();
+        assert!(south.page("/overview/stock-totals.csv").source.contains("20000"));
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        ["checkpoint-of-inbox", "totals-as-last-counted"].iter().all(|key| desk_row(&mut south, key).is_some())
+    });
+
+    south.start_again();
+    let sighting = north.create(Kind::Sighting, json!({"name": "Ana Ruiz", "place": "Gym", "camp": "south"}));
+    north.record(sighting).send("/message", &[("message", "Keep her there")]);
+    south.take_unseen_by_the_desk(&north);
+    let totals = south.page("/overview/totals").text();
+    assert!(totals.contains("before this shelter was restarted") && totals.contains("20000"), "{totals}");
+    until("the message is announced", || south.page("/messages").text().contains("Keep her there"));
+    until("the totals are counted again", || !south.page("/overview/totals").text().contains("restarted"));
+}
