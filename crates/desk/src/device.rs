@@ -61,11 +61,14 @@ pub enum Depth {
 pub enum Extent {
     First,
     Hundreds,
+    /// As many as one page has.
+    Thousands,
     All,
 }
 
 impl Extent {
-    pub const IN_TURN: [Self; 3] = [Self::First, Self::Hundreds, Self::All];
+    /// Each of these takes one search.
+    pub const IN_TURN: [Self; 3] = [Self::First, Self::Hundreds, Self::Thousands];
 }
 
 #[derive(Clone)]
@@ -226,6 +229,7 @@ impl Device {
         let mut found = match extent {
             Extent::First => self.search_for(Search { limit: FIRST_TRIES[0], ..search }).await?,
             Extent::Hundreds => self.search_for(Search { limit: FIRST_TRIES[1], ..search }).await?,
+            Extent::Thousands => self.search_for(Search { limit: MAX_RESULTS, ..search }).await?,
             Extent::All => {
                 let search = Search { limit: MAX_RESULTS, ..search };
                 let first = self.search_with_twins(search.clone()).await?;

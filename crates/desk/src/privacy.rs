@@ -351,18 +351,7 @@ pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<Publ
     };
     let (mut shown, has_more) = (Vec::new(), people.len() > KIOSK_PEOPLE);
     for person in people.into_iter().take(KIOSK_PEOPLE) {
-        // More namesakes can only turn news into "ask at the desk". So they are read until they do, or else all are.
-        let mut news = public_news(&person, &Around::NOBODY);
-        for extent in Extent::IN_TURN {
-            if matches!(news, PublicNews::AskAtTheDesk) {
-                break;
-            }
-            let around = Around::find(device, &mut graph, &person, &mut namesakes, extent).await?;
-            news = public_news(&person, &around);
-            if around.is_all_read {
-                break;
-            }
-        }
+        let mut news = news_among_namesakes(device, &mut graph, &person, &mut namesakes).await?;
         for entry in person.latest() {
             if screen.has_a_marked_name_in_its_place(device, &mut graph, entry).await? {
                 news = PublicNews::AskAtTheDesk;
@@ -408,6 +397,28 @@ async fn first_public(
         }
     }
     Ok(people)
+}
+
+/// More namesakes can only turn news into "ask at the desk". So they are read until they do, or else until all have been.
+async fn news_among_namesakes(
+    device: &Device,
+    graph: &mut Graph,
+    person: &Person,
+    namesakes: &mut KnownNamesakes,
+) -> Outcome<PublicNews> {
+    let mut news = public_news(person, &Around::NOBODY);
+    for extent in Extent::IN_TURN {
+        if matches!(news, PublicNews::AskAtTheDesk) {
+            break;
+        }
+        let around = Around::find(device, graph, person, namesakes, extent).await?;
+        news = public_news(person, &around);
+        if around.is_all_read {
+            return Ok(news);
+        }
+    }
+    // Reading tens of thousands would let anybody keep the device busy for seconds.
+    Ok(PublicNews::AskAtTheDesk)
 }
 
 fn public_news(person: &Person, around: &Around) -> PublicNews {
