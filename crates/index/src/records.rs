@@ -43,6 +43,19 @@ struct Progress {
     through: Option<RecordId>,
 }
 
+impl Progress {
+    fn load(disk: &dyn Disk) -> Self {
+        let mut progress: Self = disk.load(Table::State, PROGRESS).unwrap_or_default();
+        progress.to.merge(&progress.from);
+        progress
+    }
+
+    /// The row leaves out the entries that `to` shares with `from`, which are nearly all.
+    fn save(&self, disk: &mut dyn Disk) {
+        disk.save(Table::State, PROGRESS, &(&self.from, self.to.beyond(&self.from), self.through));
+    }
+}
+
 pub(super) struct Records {
     role: Role,
     device: DeviceId,
@@ -63,14 +76,22 @@ fn hour(now: Millis) -> u32 {
 
 /// A [`Row`], with only as much of its record decoded as those updates need.
 fn open_row<'a, 'u>(row: &'a [u8], updates: impl Iterator<Item = &'u Arc<Update>>) -> Option<(u32, Excerpt<'a>)> {
+    open_row_with(row, updates, |_| false)
+}
+
+fn open_row_with<'a, 'u>(
+    row: &'a [u8],
+    updates: impl Iterator<Item = &'u Arc<Update>>,
+    is_wanted: impl Fn(&[u8]) -> bool,
+) -> Option<(u32, Excerpt<'a>)> {
     let (hour, record) = postcard::take_from_bytes(row).ok()?;
-    Some((hour, Excerpt::open(record, updates.map(Arc::as_ref))?))
+    Some((hour, Excerpt::open_with(record, updates.map(Arc::as_ref), is_wanted)?))
 }
 
 impl Records {
     /// Also returns the updates that have come since the present batch was begun.
     pub fn open(disk: &dyn Disk, log: &Log, role: Role, device: DeviceId) -> (Self, Vec<Update>) {
-        let progress: Progress = disk.load(Table::State, PROGRESS).unwrap_or_default();
+        let progress = Progress::load(disk);
         const SURE: &str = "the index is folded whenever the log comes to doubt an update";
         let recent = log.since(disk, &progress.to, |_| true).expect(SURE);
         let mut folding = Batch::new();
@@ -196,6 +217,26 @@ impl Records {
         self.with_unfolded(id, Self::row(disk, id).map(|(_, record)| record))
     }
 
+    /// As `get`, but it need decode only the fields that are wanted.
+    pub fn excerpt<T>(
+        &self,
+        disk: &dyn Disk,
+        id: RecordId,
+        is_wanted: impl Fn(&[u8]) -> bool,
+        read: impl FnOnce(Excerpt) -> Option<T>,
+    ) -> Option<T> {
+        let Some(row) = disk.get(Table::Records, &id.to_key()) else {
+            return read(self.with_unfolded(id, None)?.into());
+        };
+        let unfolded = || [&self.folding, &self.gathered].into_iter().filter_map(|batch| batch.get(&id)).flatten();
+        let Some((_, mut excerpt)) = open_row_with(&row, unfolded(), is_wanted) else {
+            disk.report_undecodable(Table::Records, &id.to_key());
+            return None;
+        };
+        unfolded().for_each(|update| excerpt.record.apply(update));
+        read(excerpt)
+    }
+
     fn with_unfolded(&self, id: RecordId, folded: Option<Record>) -> Option<Record> {
         self.merged(id, self.merged(id, folded, self.folding.get(&id)), self.gathered.get(&id))
     }
@@ -213,7 +254,7 @@ impl Records {
         assert!(self.is_between_batches() && self.folding.is_empty());
         (self.folding, self.gathered_count) = (std::mem::take(&mut self.gathered), 0);
         self.progress.to = vector.clone();
-        disk.save(Table::State, PROGRESS, &self.progress);
+        self.progress.save(disk);
     }
 
     /// Folds a few rows, in key order, which the disk likes.
@@ -239,7 +280,7 @@ impl Records {
         if self.folding.is_empty() {
             (self.progress.from, self.progress.through) = (self.progress.to.clone(), None);
         }
-        disk.save(Table::State, PROGRESS, &self.progress);
+        self.progress.save(disk);
     }
 
     /// A small device's index has only what fits. A row that cannot be brought up to date must go.
@@ -271,7 +312,7 @@ impl Records {
         self.progress = Progress { from: log.vector().clone(), to: log.vector().clone(), through: None };
         disk.clear(Table::Records, &[]);
         disk.save(Table::State, UNKNOWABLE, &self.unknowable);
-        disk.save(Table::State, PROGRESS, &self.progress);
+        self.progress.save(disk);
     }
 
     /// Forgets the records that have been quiet for longest, until the rest take `bytes`.

@@ -32,6 +32,7 @@ use std::sync::Arc;
 
 use floodline_context::Checks;
 use floodline_context::fault::Fault;
+use floodline_context::meter::{Meter, Work};
 use floodline_context::rows::{Rows, encode, number_in};
 use floodline_context::trailing::Trailing;
 use floodline_context::version::{HighWaterMarks, Position, Span, Stream, VersionVector};
@@ -45,11 +46,11 @@ pub use self::advice::needing_advice;
 pub use self::checkpoints::Checkpoints;
 pub use self::cores::may_vouch;
 pub use self::cuts::Cuts;
-pub use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
+pub use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future, keep_latest_dates};
 use self::dates::{Written, date_of, next_date};
 pub use self::deltas::{Deltas, delta_header};
 pub use self::entry::{Chain, Entry, Handed, PreviousHash, Proof, StreamProof, Write};
-pub use self::floor::Base;
+pub use self::floor::{Base, BaseTrailer};
 pub use self::form::Form;
 pub use self::lane::Lane;
 pub use self::opening::{Opened, Opening};
@@ -174,6 +175,7 @@ pub struct Log {
     pub checks: Checks,
     /// The shorter forms in which its segments can cross a link.
     pub deltas: Deltas,
+    pub meter: Meter,
     /// Records that have had an update which may or may not have been a repeat, since `take_doubted`.
     doubted: BTreeSet<RecordId>,
     /// Records to which an edit came before the create.
@@ -199,7 +201,7 @@ impl Log {
 
     pub fn open(disk: &dyn Disk) -> Self {
         let mut log = Self::default();
-        log.stand_on(disk.load(Table::State, floor::KEY).map(Base::with_cuts).unwrap_or_default());
+        log.stand_on(disk.load(Table::State, floor::KEY).map(Base::with_trailer).unwrap_or_default());
         disk.each(Table::Items, &[], |key, item_row: ItemRow| log.remember(number_in(key), item_row));
         disk.each(Table::Loose, &[], |_, entry: Entry| _ = log.loose.insert(entry.write.update.id, entry.position));
         log
@@ -515,6 +517,7 @@ impl Log {
         if opened.as_ref().is_none_or(|(opened, _)| *opened != offset) {
             let bytes = disk.get(Table::Segments, &key)?;
             let segment = Segment::recall(&bytes, &self.checks).or_else(|| Segment::reopen(&bytes).map(Arc::new))?;
+            self.meter.add(Work::Decoding, segment.updates.len());
             *opened = Some((offset, segment));
         }
         opened.as_ref().map(|(_, segment)| segment.clone())
