@@ -59,6 +59,7 @@ REQUESTS: dict[str, Callable[[Client, Record], object]] = {
         "/v1/records", "update", {"kind": "sighting", "fields": {"name": value(it, "name"), "status": "alive"}}
     ),
     "find": lambda client, it: client.ask(f"/?q={quote(misspelt(it))}"),
+    "public": lambda client, it: client.ask("/public/search", '"people"', {"name": misspelt(it)}),
     "person": lambda client, it: client.ask(f"/records/{it['id']}", it["id"]),
     "missing": lambda client, _: client.ask("/missing", "/records/"),
     "missing-filtered": lambda client, it: client.ask(
