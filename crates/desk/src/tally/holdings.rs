@@ -128,10 +128,11 @@ impl Holdings {
 
     /// A group's records, and those of any other group that a renamed one is in.
     fn connected_to(&self, group: Group) -> BTreeSet<RecordId> {
-        let (mut records, mut next) = (BTreeSet::new(), vec![&group]);
+        let (mut records, mut reached, mut next) = (BTreeSet::new(), BTreeSet::from([&group]), vec![&group]);
         while let Some(group) = next.pop() {
             let new = self.groups.get(group).into_iter().flatten().filter(|&&record| records.insert(record));
-            next.extend(new.filter_map(|record| self.counted.get(record)).flat_map(|holding| &holding.groups));
+            let theirs = new.filter_map(|record| self.counted.get(record)).flat_map(|holding| &holding.groups);
+            next.extend(theirs.filter(|&group| reached.insert(group)));
         }
         records
     }

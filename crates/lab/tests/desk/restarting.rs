@@ -16,13 +16,16 @@ fn desk_row(laptop: &mut Laptop, key: &str) -> Option<Vec<u8>> {
 #[test]
 fn a_large_shelter_announces_what_came_after_its_checkpoint_and_shows_its_last_totals() {
     let (north, mut south) = Laptop::two_camps();
-    let write = |count| {
-        let (mut client, fields) =
-            (south.client(), [("item".to_owned(), json!("rice")), ("quantity".into(), json!(1))]);
-        let create = Request::Create(Create { kind: Kind::Supply, about: None, fields: fields.into(), key: None });
-        (0..count).for_each(|_| _ = client.ask(&create).unwrap().result.unwrap());
+    let write = |hall: u32| {
+        let mut client = south.client();
+        for shelf in 0..500 {
+            let fields = json!({"item": "rice", "quantity": 1, "place": format!("Hall {hall}, shelf {shelf}")});
+            let fields = serde_json::from_value(fields).unwrap();
+            let create = Request::Create(Create { kind: Kind::Supply, about: None, fields, key: None });
+            client.ask(&create).unwrap().result.unwrap();
+        }
     };
-    std::thread::scope(|scope| (0..40).for_each(|_| _ = scope.spawn(|| write(500))));
+    std::thread::scope(|scope| (0..40).for_each(|hall| _ = scope.spawn(move || write(hall))));
     until("the desk has stored both", || {
         south.start_again();
         assert!(south.page("/overview/stock-totals.csv").source.contains("20000"));
