@@ -491,7 +491,7 @@ impl Namesakes {
             entries: found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect(),
             extent,
             is_all_read: !found.more || extent == Extent::All,
-            is_complete: !(found.more && extent == Extent::All) && !has_leads && is_covered,
+            is_complete: (!found.more || extent < Extent::All) && !has_leads && is_covered,
             coverage: found.coverage,
         }
     }
