@@ -223,6 +223,8 @@ pub struct Replica {
     handovers: Handovers,
     partials: Partials,
     batch: Batch,
+    hints: headquarters::Hints,
+    rounds: headquarters::Rounds,
     dialling: headquarters::Dialling,
     transit: sync::transit::Transit,
     memory_relay: MemoryRelay,
@@ -247,6 +249,7 @@ impl Replica {
         let (_, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
         let started = running_time(&*disk);
         let mut membership = Membership::new(&enrolment, options.checks.clone());
+        membership.own_disputes = districts::disputes::last_found(&*disk, me.role);
         let orphans = Orphans::open(&*disk);
         let log = IndexedLog::open(&*disk, &me, &options, now.wall, orphans.end());
         options.search_ahead.attach(&*disk, log.index());
@@ -331,6 +334,8 @@ impl Replica {
             memory_relay: MemoryRelay::default(),
             unbundled: Unbundled::default(),
             batch: Batch::default(),
+            hints: Default::default(),
+            rounds: Default::default(),
             starved_contacts: 0,
             tally: Tally::default(),
             enrolment,
@@ -547,8 +552,9 @@ impl Replica {
             self.release_held_back();
             self.log.follow_map(&mut self.cx, &self.membership);
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
+            self.scoping.note_gained(&mut self.cx, around, self.body_store.take_gained());
             if !self.is_read_only {
-                self.stays.advance(&mut self.cx, around, &self.links, &mut self.exchanges);
+                self.stays.advance(&mut self.cx, around);
                 let latest_seq = self.outbox.write_cursor.written.highest(self.me.device);
                 if let Some(doubts) = self.time.revise(self.membership.clock_doubts(self.me.device), latest_seq) {
                     self.publish(gossip::state::Topic::Clock, &doubts);
@@ -712,7 +718,7 @@ impl Replica {
                     return;
                 }
                 if let Some(found) =
-                    districts::disputes::review(&mut self.cx, &self.log, &self.membership, self.me.device)
+                    districts::disputes::review(&mut self.cx, &self.log, &mut self.membership, self.me.device)
                 {
                     self.publish(gossip::state::Topic::Disputes, &found);
                 }
