@@ -266,8 +266,6 @@ impl Device {
     /// It stops after a page that ends below its floor. The first floor is for the first page.
     async fn search_pages(&self, search: Search, [first_floor, floor]: [f32; 2]) -> Outcome<Found> {
         let mut found = self.search_with_twins(Search { limit: FIRST_TRIES[0], ..search.clone() }).await?;
-        // Beyond the best few, only the names that are alike are worth reading.
-        let search = Search { min_score: search.min_score.max(first_floor.min(LOOK_DOWN_TO)), ..search };
         if goes_on(&found, first_floor) {
             let larger = self.search_with_twins(Search { limit: FIRST_TRIES[1], ..search.clone() }).await?;
             found = if larger.coverage.scope == found.coverage.scope { larger } else { found };
