@@ -53,4 +53,5 @@ A shelter with 3,000 open reports took in 20,000 people in 13 s of CPU. The gues
 | The ranking in the desk's searches | 5% |
 
 So one matcher for both would save at most a ninth, and adding a pair to its card without a search little more than a twentieth. Neither was built. The push matcher has more to do than the desk's, since it looks for each of 20,000 people among all
-the others. Its work alone fell from 5.7 to 4.3 s, in two runs each, with the same matches. What is left is weighing transliterations of each new word (19%), weighing candidates (28%) and taking their names apart (14%).
+the others. Its work alone fell from 5.7 to 4.3 s, in two runs each, with the same matches. A whole shelter showed no clear gain: 10.3 s, against 10.7 s
+and 13.0 s before, where the target is 6. What is left is weighing transliterations of each new word (19%), weighing candidates (28%) and taking their names apart (14%).
