@@ -1,253 +1,229 @@
-//! A *delta* is a segment or a core that is coded against the earlier ones of its stream, in about a third fewer bytes.
+//! A *delta* is a segment or a core that is coded against those that the same peer was sent before it, whatever their streams.
 //!
-//! It exists only on a link. The receiver turns it back into the stored bytes, which decode alone, and verifies those as
-//! usual. Nothing here is stored or trusted, and a device that cannot restore a delta asks for the segment whole.
-//! See journal/edition-coding.md.
+//! Both ends of a link build the same model from what crosses it, starting from one segment in its stored form, the *primer*.
+//! So the busier a contact is, the fewer bytes each update takes. If a contact is too short for its summaries, both ends keep
+//! their models in memory for the next one. No model is stored, spread or trusted: the receiver turns a delta back into a
+//! segment that decodes alone, and verifies that as usual. See journal/priming-the-coder.md.
 
-mod codec;
-mod skeleton;
+mod model;
+mod receiving;
+mod sending;
 #[cfg(test)]
 mod tests;
-mod window;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use floodline_context::Checks;
-use floodline_context::rows::decode;
-use floodline_context::version::{Position, Span, Stream, VersionVector};
+use floodline_context::rows::{decode, encode};
+use floodline_context::version::Span;
 use floodline_context::workers::{Job, Workers};
-use floodline_disk::{Disk, Table};
-use floodline_fleet::Role;
 use floodline_record::Update;
+use serde::{Deserialize, Serialize};
 
-use self::codec::{Delta, Restored};
-use self::window::{Form, Prepared, Window};
-use super::{Log, Offset};
+use self::receiving::Receiving;
+use self::sending::Sending;
 
-/// A stream's model starts afresh with the segment that holds each multiple of this many places. That is five days of a
-/// district of 100 camps, and the most of one stream that a restart must code again.
-const WINDOW_PLACES: u32 = 1 << 18;
-/// The most memory for models and deltas. Twenty districts of a hundred camps need about 300 MB.
-const MAX_BYTES: u64 = 384 << 20;
-/// After a restart, streams that have been silent for this long are not worth learning again.
-const SILENT_FOR_S: i64 = 5 * 86_400;
-/// The most streams that a device asks to be sent whole, so that the list stays small on the air.
-const MAX_REFUSED: usize = 32;
+/// No other carrier can finish a delta that is cut short. So a segment larger than this goes as a delta only once the link has
+/// carried twice its size, and has thus shown that it lasts.
+const SMALL_SEGMENT_BYTES: usize = 16 << 10;
+/// The most deltas that a receiver may be sent again to catch up.
+const MAX_LESSONS: usize = 64;
 
-#[derive(Default)]
-pub struct Deltas {
-    /// Zero on a device that uses no deltas.
-    budget: usize,
-    /// The fleet has several districts, so the models learn only what a segment and its core have in common.
-    of_skeletons: bool,
-    bytes: usize,
-    /// By the position at which the model starts, each with the value of `additions` when it last grew.
-    windows: BTreeMap<Position, (u64, Window)>,
-    additions: u64,
-    /// The streams of which a delta could not be restored, the latest last.
-    refused: VecDeque<Stream>,
-    /// The offset from which the log is still to be learnt after a restart.
-    unlearnt: Option<Offset>,
-    /// The segment before that, while it is being learnt.
-    relearning: Option<Job<Conversion>>,
+#[derive(Serialize, Deserialize)]
+struct Delta {
+    start: Start,
+    #[serde(with = "serde_bytes")]
+    abridged: Vec<u8>,
 }
 
-/// A segment on its way from one form to the other.
-pub struct Conversion {
+/// The model that a delta is coded with.
+#[derive(Serialize, Deserialize)]
+enum Start {
+    /// The one that the delta before it left.
+    Continue,
+    /// A new one, which has learnt the last segment that crossed in its stored form.
+    Afresh,
+    /// The one from an earlier link, once it has learnt these, which were on their way when that link was cut.
+    CatchUp(Vec<Lesson>),
+}
+
+/// What a model learns from one delta.
+#[derive(Clone, Serialize, Deserialize)]
+struct Lesson {
     span: Span,
-    bytes: Vec<u8>,
-    is_delta: bool,
-    /// Missing unless another thread has done the work.
-    prepared: Option<Prepared>,
+    #[serde(with = "serde_bytes")]
+    abridged: Vec<u8>,
 }
 
-impl Conversion {
-    fn form<'a>(&'a self, updates: Option<&'a [&'a Update]>) -> Form<'a> {
-        if self.is_delta { Form::Delta(&self.bytes) } else { Form::Stored(&self.bytes, updates) }
+/// A hash of a model's primer and of every lesson since, which names its state.
+#[derive(Clone, Copy)]
+struct Fingerprint([u8; 32]);
+
+/// Enough of a fingerprint for one peer to tell its own few models apart.
+type Mark = [u8; 6];
+
+/// What restoring a delta gives. A simulated sender leaves it for its receiver, which is then spared the work.
+struct Outcome {
+    stored: Vec<u8>,
+    model_bytes: usize,
+}
+
+/// What a device tells the peer whose log it follows.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DeltaTerms {
+    /// The memory that I will give the model of your deltas. Zero if I take none.
+    model_kb: u32,
+    /// The model that I have of them now.
+    kept: Option<Mark>,
+}
+
+/// A segment in the form in which it crosses a link.
+pub enum Coded {
+    Stored(Vec<u8>),
+    Delta(Vec<u8>),
+}
+
+/// A segment's stored bytes, which are not verified yet.
+pub struct Restored {
+    pub bytes: Vec<u8>,
+    /// What those bytes decode to, if that is known already.
+    pub updates: Option<Vec<Update>>,
+}
+
+/// One device's end of a link, in both directions. It must be given every segment and delta that crosses, even one of no use.
+pub struct Deltas {
+    /// The most memory for each direction's model. Zero if the link has no deltas.
+    model_bytes: usize,
+    /// The same, or less if the peer says so. Missing until it has.
+    agreed_bytes: Option<usize>,
+    /// The stored size of the segments that have been sent.
+    carried: usize,
+    /// How many updates have been coded since a worker last did it.
+    coded_here: u32,
+    // A worker has one of these while it codes a segment. Each direction codes one at a time, so nothing waits for a lock.
+    sending: Arc<Mutex<Sending>>,
+    receiving: Arc<Mutex<Receiving>>,
+}
+
+/// The models that a link has left for the next one to the same peer.
+#[derive(Default)]
+pub struct KeptModels {
+    sent: Option<sending::Course>,
+    received: Option<receiving::Course>,
+}
+
+fn lock<T>(end: &Mutex<T>) -> MutexGuard<'_, T> {
+    end.lock().expect("a worker has panicked")
+}
+
+impl Fingerprint {
+    fn of(primer: &[u8]) -> Self {
+        Self(*blake3::hash(primer).as_bytes())
+    }
+
+    fn after(self, lesson: &Lesson) -> Self {
+        Self(*blake3::keyed_hash(&self.0, &encode(lesson)).as_bytes())
+    }
+
+    fn mark(self) -> Mark {
+        std::array::from_fn(|at| self.0[at])
+    }
+
+    /// The outcome of the delta that led to this state, if another replica in the process holds it, or else `own`.
+    fn share(self, checks: &Checks, own: Option<Outcome>) -> Arc<Option<Outcome>> {
+        checks.while_in_use(&[b"delta", &self.0], || Arc::new(own))
     }
 }
 
-/// The position at which the model of the segment that ends at `end` starts.
-fn window_of(end: Position) -> Position {
-    Position { n: end.n.saturating_sub(1) / WINDOW_PLACES * WINDOW_PLACES + 1, ..end }
-}
-
-/// The span and dependencies that a delta claims.
-pub fn delta_header(delta: &[u8]) -> Option<(Span, VersionVector)> {
-    decode(delta).map(|Delta { sealed, .. }| (sealed.span, sealed.needs))
+impl KeptModels {
+    /// About how much memory they take.
+    pub fn bytes(&self) -> usize {
+        self.sent.as_ref().map_or(0, |it| it.model.bytes() * 3 / 2)
+            + self.received.as_ref().map_or(0, |it| it.model_bytes)
+    }
 }
 
 impl Deltas {
-    /// A handheld has no memory for the models, so it sends and takes whole segments.
-    pub fn new(role: Role, disk_capacity: u64, has_log: bool) -> Self {
-        let budget = if role == Role::Handheld { 0 } else { MAX_BYTES.min(disk_capacity / 2) as usize };
-        Self { budget, unlearnt: (budget > 0 && has_log).then_some(0), ..Self::default() }
+    pub fn new(model_bytes: usize, KeptModels { sent, received }: KeptModels) -> Self {
+        let sending = Sending { primer: None, course: sent };
+        let receiving = Receiving { primer: None, course: received.filter(|it| it.model_bytes <= model_bytes) };
+        let (sending, receiving) = (Arc::new(Mutex::new(sending)), Arc::new(Mutex::new(receiving)));
+        Self { model_bytes, agreed_bytes: None, carried: 0, coded_here: 0, sending, receiving }
     }
 
-    /// The fleet has several districts from now on. Returns whether that is news, in which case the log is learnt again.
-    pub fn expect_cores(&mut self, has_log: bool) -> bool {
-        let is_news = !self.of_skeletons;
-        if is_news {
-            std::mem::take(&mut self.windows).into_values().for_each(|(_, window)| window.discard());
-            let unlearnt = (self.budget > 0 && has_log).then_some(0);
-            *self = Self { budget: self.budget, of_skeletons: true, unlearnt, ..Self::default() };
-        }
-        is_news
-    }
-
-    pub fn is_learning(&self) -> bool {
-        self.unlearnt.is_some()
-    }
-
-    /// The streams that must be sent whole, or nothing if all must.
-    pub fn accepted_except(&self) -> Option<Vec<Stream>> {
-        (self.budget > 0 && !self.is_learning()).then(|| self.refused.iter().copied().collect())
-    }
-
-    /// The delta of the `segment` that has this span.
-    pub fn get(&self, checks: &Checks, span: Span, segment: &[u8]) -> Option<Vec<u8>> {
-        let delta = self.noted(span).filter(|delta| !delta.is_empty())?;
-        if self.of_skeletons { skeleton::dress_delta(checks, delta, segment) } else { Some(delta.to_vec()) }
-    }
-
-    fn noted(&self, span: Span) -> Option<&[u8]> {
-        self.windows.get(&window_of(span.end()))?.1.delta(span)
-    }
-
-    /// Learns from a segment that has entered the log.
-    pub fn note<'a>(&mut self, checks: &Checks, span: Span, segment: &[u8], updates: impl Iterator<Item = &'a Update>) {
-        if self.budget > 0 && self.noted(span).is_none() {
-            self.add(checks, span, Form::Stored(segment, Some(&Vec::from_iter(updates))), None);
-        }
-    }
-
-    /// As `note`, up to `finish`. Nothing if the segment has been learnt already.
-    pub fn begin_learning(
-        &self,
-        checks: &Checks,
-        workers: &Workers,
-        span: Span,
-        segment: &[u8],
-        updates: Option<&[Arc<Update>]>,
-    ) -> Option<Job<Conversion>> {
-        self.noted(span).is_none().then(|| self.begin(checks, workers, span, Form::Stored(segment, None), updates))
-    }
-
-    /// Starts on a peer's delta, unless its stream is refused.
-    pub fn begin_restoring(
-        &self,
-        checks: &Checks,
-        workers: &Workers,
-        span: Span,
-        delta: &[u8],
-    ) -> Option<Job<Conversion>> {
-        (!self.refused.contains(&span.stream)).then(|| self.begin(checks, workers, span, Form::Delta(delta), None))
-    }
-
-    fn begin(
-        &self,
-        checks: &Checks,
-        workers: &Workers,
-        span: Span,
-        form: Form,
-        updates: Option<&[Arc<Update>]>,
-    ) -> Job<Conversion> {
-        let (Form::Stored(bytes, _) | Form::Delta(bytes)) = form;
-        let conversion =
-            Conversion { span, bytes: bytes.to_vec(), is_delta: matches!(form, Form::Delta(_)), prepared: None };
-        let Some(kept) = self.steps_before(span).filter(|_| workers.take_on(span)) else {
-            return Job::Done(conversion);
+    /// The link has ended. A model that has been worth keeping once is kept until it is full.
+    pub fn close(self, is_worth_keeping: bool) -> KeptModels {
+        // A model that a worker still has is about to change.
+        let sent = Arc::into_inner(self.sending).and_then(|end| end.into_inner().ok()?.course);
+        let received = Arc::into_inner(self.receiving).and_then(|end| end.into_inner().ok()?.course);
+        let mut kept = KeptModels {
+            sent: sent.filter(|it| is_worth_keeping || it.is_worth_keeping),
+            received: received.filter(|it| is_worth_keeping || it.is_worth_keeping),
         };
-        let (checks, updates, empty) = (checks.clone(), updates.map(<[_]>::to_vec), Window::new(self.of_skeletons));
-        let prepare = self.windows.get(&window_of(span.end())).map_or(&empty, |(_, window)| window).prepare(kept);
-        workers.start(span, move || {
-            let updates = updates.as_ref().map(|updates| Vec::from_iter(updates.iter().map(Arc::as_ref)));
-            Conversion { prepared: Some(prepare(&checks, span, conversion.form(updates.as_deref()))), ..conversion }
+        kept.sent.iter_mut().for_each(|it| it.is_worth_keeping = true);
+        kept.received.iter_mut().for_each(|it| it.is_worth_keeping = true);
+        kept
+    }
+
+    pub fn model_bytes(&self) -> usize {
+        self.model_bytes
+    }
+
+    pub fn terms(&self) -> DeltaTerms {
+        // If a worker has the model, the peer has had these terms already.
+        let kept = self.receiving.try_lock().ok().and_then(|end| Some(end.course.as_ref()?.fingerprint.mark()));
+        DeltaTerms { model_kb: (self.model_bytes >> 10) as u32, kept }
+    }
+
+    /// Only a peer's first terms count, since deltas may be on their way when it repeats them.
+    pub fn take_terms(&mut self, terms: &DeltaTerms) {
+        if self.agreed_bytes.is_none() {
+            let bytes = self.model_bytes.min((terms.model_kb as usize).saturating_mul(1 << 10));
+            let course = &mut lock(&self.sending).course;
+            *course = course.take().filter(|it| it.model.bytes() <= bytes).and_then(|it| it.resume(terms.kept?));
+            self.agreed_bytes = Some(bytes);
+        }
+    }
+
+    /// Codes a stored segment, all of which will be sent next. With `must_be_resumable` it stays as it is.
+    pub fn send(
+        &mut self,
+        (checks, workers): (&Checks, &Workers),
+        span: Span,
+        stored: Vec<u8>,
+        must_be_resumable: bool,
+    ) -> Job<Coded> {
+        let Some(model_bytes @ 1..) = self.agreed_bytes else { return Job::Done(Coded::Stored(stored)) };
+        let is_small = stored.len() <= SMALL_SEGMENT_BYTES.max(self.carried / 2);
+        self.carried += stored.len();
+        if must_be_resumable || !is_small {
+            return Job::Done(lock(&self.sending).send_stored(stored));
+        }
+        // A run of small segments would keep clients waiting as long as one large one does.
+        let updates = self.coded_here.saturating_add(span.last.saturating_sub(span.first)).saturating_add(1);
+        self.coded_here = if workers.take_on(updates) { 0 } else { updates };
+        let (end, checks) = (self.sending.clone(), checks.clone());
+        workers.start(updates, move || {
+            let mut end = lock(&end);
+            end.delta_of(&checks, span, &stored, model_bytes).map_or_else(|| end.send_stored(stored), Coded::Delta)
         })
     }
 
-    /// Returns the stored bytes of a peer's delta. If they cannot be made, the stream is refused until its model works again.
-    pub fn finish(&mut self, checks: &Checks, mut conversion: Conversion) -> Option<Restored> {
-        let (span, prepared) = (conversion.span, conversion.prepared.take());
-        if !conversion.is_delta && self.noted(span).is_some() {
-            return Some(Restored { bytes: conversion.bytes, updates: None });
-        }
-        let segment = self.add(checks, span, conversion.form(None), prepared);
-        if segment.is_none() && conversion.is_delta {
-            if self.refused.len() == MAX_REFUSED {
-                self.refused.pop_front();
-            }
-            self.refused.push_back(span.stream);
-        }
-        segment
+    /// Notes a segment that has come in its stored form, and all by this link.
+    pub fn receive_stored(&self, stored: &[u8]) {
+        lock(&self.receiving).primer = (self.model_bytes > 0).then(|| stored.to_vec());
     }
 
-    /// How many segments of its window come before `span`, if they are all here.
-    fn steps_before(&self, span: Span) -> Option<usize> {
-        let start = window_of(span.end());
-        if self.budget == 0 || span.first == 0 || span.first > span.last {
-            None
-        } else if span.first <= start.n {
-            Some(0)
-        } else {
-            self.windows.get(&start)?.1.steps_before(span)
-        }
-    }
-
-    fn add(&mut self, checks: &Checks, span: Span, form: Form, prepared: Option<Prepared>) -> Option<Restored> {
-        let (kept, start) = (self.steps_before(span)?, window_of(span.end()));
-        let (_, mut window) = self.windows.remove(&start).unwrap_or_else(|| (0, Window::new(self.of_skeletons)));
-        self.bytes -= window.bytes();
-        let segment = window.add(checks, kept, span, form, prepared);
-        if segment.is_some() {
-            self.refused.retain(|&stream| stream != span.stream);
-        }
-        if window.bytes() > 0 {
-            (self.bytes, self.additions) = (self.bytes + window.bytes(), self.additions + 1);
-            self.windows.insert(start, (self.additions, window));
-        }
-        while self.bytes > self.budget
-            && let Some((&stalest, _)) = self.windows.iter().min_by_key(|(_, (grown, _))| grown)
-            && let Some((_, window)) = self.windows.remove(&stalest)
-        {
-            self.bytes -= window.bytes();
-            window.discard();
-        }
-        segment
-    }
-}
-
-impl Log {
-    /// Learns one more of the segments that were in the log at the start.
-    pub fn relearn_segment(&mut self, disk: &dyn Disk, workers: &Workers) {
-        let job = self.deltas.relearning.take().or_else(|| self.begin_relearning(disk, workers));
-        match job.map(Job::finish) {
-            Some(Ok(conversion)) => _ = self.deltas.finish(&self.checks, conversion),
-            Some(Err(job)) => self.deltas.relearning = Some(job),
-            None => {}
-        }
-    }
-
-    fn begin_relearning(&mut self, disk: &dyn Disk, workers: &Workers) -> Option<Job<Conversion>> {
-        let from = self.deltas.unlearnt?;
-        let silent_since = self.wall.unwrap_or_default().0.saturating_sub(SILENT_FOR_S);
-        let is_useful = |span: Span| {
-            let end = Position { stream: span.stream, n: self.vector.get(span.stream) };
-            window_of(span.end()) == window_of(end)
-                && self.last_written(span.stream).0 >= silent_since
-                && self.deltas.steps_before(span).is_some()
-        };
-        let next = self.items_from(from).find(|(_, item)| item.sealed && is_useful(item.span));
-        let next = next.map(|(offset, item)| (offset, item.span));
-        self.deltas.unlearnt = next.map(|(offset, _)| offset + 1);
-        let (offset, span) = next?;
-        self.deltas.begin_learning(
-            &self.checks,
-            workers,
-            span,
-            &disk.get(Table::Segments, &offset.to_be_bytes())?,
-            None,
-        )
+    /// Nothing if no honest sender would have made this delta.
+    pub(super) fn restore(
+        &self,
+        (checks, workers): (&Checks, &Workers),
+        span: Span,
+        delta: &[u8],
+    ) -> Job<Option<Restored>> {
+        let Some(delta) = decode::<Delta>(delta) else { return Job::Done(None) };
+        let updates = if let Start::CatchUp(_) = delta.start { u32::MAX } else { span.last.saturating_sub(span.first) };
+        let (end, checks, model_bytes) = (self.receiving.clone(), checks.clone(), self.model_bytes);
+        workers.start(updates, move || lock(&end).restore(&checks, span, delta, model_bytes))
     }
 }

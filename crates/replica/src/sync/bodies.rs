@@ -96,7 +96,7 @@ pub(super) struct Loading {
     expected: BTreeMap<Load, Offer>,
     pub pushing: PushLink,
     pub unasked: Unasked,
-    rate: Rate,
+    pub rate: Rate,
 }
 
 impl Loading {
@@ -759,7 +759,7 @@ impl Replica {
             Load::Bundle(body_range) => self.log.retains(body_range.span) && !self.body_store.held().covers(body_range),
             Load::Body(_) | Load::Report(..) => self.lacks_answer(load),
             Load::Addendum(address) => !self.addenda.has_had(address),
-            Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Pushed(_) => false,
+            Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Annex(_) | Load::Pushed(_) => false,
         }
     }
 
@@ -779,7 +779,7 @@ impl Replica {
                 .and_then(|offset| self.cx.disk.get(Table::Segments, &offset.to_be_bytes()))
                 .or_else(|| self.memory_relay.segment(span))
         {
-            return self.exchanges.start_load(id, Load::Segment(span), bytes, 0);
+            return self.exchanges.start_segment((&self.log.checks, &self.cx.workers), id, (span, bytes), None);
         }
         let (Offer { load, .. }, prefix) = loading.wanted.pop_front()?;
         let bytes = match load {

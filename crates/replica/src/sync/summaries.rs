@@ -12,7 +12,7 @@ use crate::districts::{Scope, Surroundings};
 use crate::hub::Hub;
 use crate::link::Peer;
 use crate::link::fault::Fault;
-use crate::link::message::{Bond, DeltaTerms, Follow, Load, Message, SyncMessage};
+use crate::link::message::{Bond, Follow, Load, Message, Prefix, SyncMessage};
 use crate::log::indexed::IndexedLog;
 use crate::log::write_proofs::Need;
 use crate::log::{Base, Entry, Offset, Segment, forks, write_proofs};
@@ -21,10 +21,10 @@ use crate::storage::rows::encode;
 use crate::storage::{log_holes, log_reset};
 use crate::sync::transit::{Elsewhere, Transit};
 use crate::sync::vouching::{Voucher, voucher};
-use crate::sync::{Exchange, Exchanges};
+use crate::sync::{Exchange, Exchanges, annexes};
 use crate::thin::{Batch, neighbours};
 use crate::timers::Timer;
-use crate::version::{Position, Span, Stream, VersionVector};
+use crate::version::{Position, Span, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
 /// The most streams that a peer may claim to have. A vector of so many is about all that one pass can carry.
@@ -35,10 +35,6 @@ const SKIP_AFTER: Millis = Millis::hours(48);
 const NEW_KEEPER_BYTES: u64 = 8 << 20;
 /// In a contact, this much news goes ahead of the segments that the peer wants again.
 const NEWS_FIRST_BYTES: u64 = 96 << 10;
-/// A delta that cannot be restored wastes all that is behind it on the link. After this many, segments are sent whole.
-const MAX_FAILED_DELTAS: u8 = 3;
-/// A delta that saves fewer bytes than this is not worth the receiver's work of restoring it.
-const LEAST_SAVING: usize = 16;
 /// A core goes ahead of at most this many items, so that a stream of cores cannot shut out a district's own news.
 const OVERTAKEN_ITEMS: usize = 128;
 
@@ -56,13 +52,16 @@ pub(super) struct Feeding {
     /// The log's version when nothing was found to send.
     idle_at: Option<u64>,
     lean: bool,
-    partial: Vec<(Span, u32)>,
-    deltas: Option<DeltaTerms>,
+    partial: Vec<(Span, Prefix)>,
 }
 
 impl Feeding {
     pub fn sent(&self) -> &VersionVector {
         &self.sent
+    }
+
+    pub fn is_lean(&self) -> bool {
+        self.lean
     }
 
     /// Whether the log, at this version, has nothing more that the peer can be sent.
@@ -75,23 +74,9 @@ impl Feeding {
         !self.sent.has(span) && (!log.cuts().is_within(&self.sent, span.end()) || scope.sends_whole(offset, span))
     }
 
-    /// How much of a segment the peer has from an earlier contact.
-    fn offset(&self, span: Span) -> u32 {
-        offset_in(&self.partial, span)
-    }
-
-    /// The form in which a segment of the log is sent, its bytes in that form, and how many of them the peer has.
-    fn cheapest_form(&self, log: &IndexedLog, span: Span, stored: Vec<u8>) -> (Load, Vec<u8>, u32) {
-        // A peer that wants an old segment again has taken its model past that one.
-        if let Some(terms) = self.deltas.as_ref().filter(|_| self.wound_back_from.is_none())
-            && !terms.except.contains(&span.stream)
-            && self.offset(span) == 0
-            && let Some(delta) = log.deltas.get(&log.checks, span, &stored)
-            && delta.len() + LEAST_SAVING <= stored.len()
-        {
-            return (Load::Delta(span), delta, offset_in(&terms.partial, span));
-        }
-        (Load::Segment(span), stored, self.offset(span))
+    /// What the peer has of a segment, if an earlier contact was cut within it.
+    fn resume_at(&self, span: Span) -> Option<Prefix> {
+        self.partial.iter().find(|(partial, _)| *partial == span).map(|&(_, prefix)| prefix)
     }
 
     /// Turns to the segments that the peer wants again. Returns whether there are any.
@@ -116,10 +101,6 @@ impl Feeding {
     }
 }
 
-fn offset_in(partial: &[(Span, u32)], span: Span) -> u32 {
-    partial.iter().find(|(partial, _)| *partial == span).map_or(0, |&(_, offset)| offset)
-}
-
 pub(super) struct Following {
     /// What the peer has been told that this device has, and the log's version then.
     told: VersionVector,
@@ -128,8 +109,6 @@ pub(super) struct Following {
     brought: VersionVector,
     may_skip: bool,
     lean: bool,
-    /// The streams that the peer was asked to send whole, unless all were.
-    deltas_except: Option<Vec<Stream>>,
 }
 
 impl Exchange {
@@ -167,17 +146,25 @@ impl Exchange {
         stored: Vec<u8>,
     ) -> Vec<u8> {
         let home = self.scope.home_of(logged);
-        if self.sends_whole(logged) { stored } else { voucher.send(peer.device, home, stored) }
+        match self.bond {
+            _ if !self.sends_whole(logged) => voucher.send(peer.device, home, stored),
+            Bond::Far | Bond::Aside => voucher.endorse(peer.device, home, stored),
+            _ => stored,
+        }
+    }
+
+    /// Whether a segment that the peer should have whole had better go as a core first.
+    fn sends_cores_first(&self) -> bool {
+        self.ration.is_in_force()
+            && !self.is_paced()
+            && self.takes_annexes()
+            && self.annexes.is_backlog_long(self.loading.rate)
+            && self.feeding.as_ref().is_some_and(|feeding| feeding.wound_back_from.is_none())
     }
 
     /// Whether one end is a phone that walks between camps and may have to carry in transit, and the other is its hub.
     pub(super) fn is_with_a_walker(&self) -> bool {
         self.is_on_route && self.bond == Bond::Camp
-    }
-
-    pub(super) fn expects_deltas(&self, stream: Stream) -> bool {
-        let except = self.following.as_ref().and_then(|following| following.deltas_except.as_ref());
-        except.is_some_and(|except| !except.contains(&stream))
     }
 }
 
@@ -290,28 +277,24 @@ impl Replica {
             ),
             _ => (exchange.bond == Bond::Camp || self.last_segment.waited(&self.cx) >= SKIP_AFTER).then_some(u64::MAX),
         };
-        // A delta is restored against the log, which lacks the segments that are in the batch.
-        let takes_deltas = exchange.failed_deltas < MAX_FAILED_DELTAS && !exchange.is_paced();
-        let deltas_except = self.log.deltas.accepted_except().filter(|_| takes_deltas);
         exchange.following = Some(Following {
             told: vector.clone(),
             version: self.log.version(),
             brought: exchange.confirmed.beyond(&vector),
             may_skip: at_most.is_some(),
             lean: full,
-            deltas_except: deltas_except.clone(),
         });
         exchange.paused = None;
         let vector = (exchange.shared.vector.as_ref() != Some(&vector)).then_some(vector);
-        let terms = |except| DeltaTerms { except, partial: self.partials.segments(Load::Delta) };
         Follow {
             vector,
             partial: self.partials.segments(Load::Segment),
             at_most,
             lean: full,
             again,
+            cores: annexes::wanted(&self.log, &self.districts, &self.stays),
             log_holes: self.log_holes.has_any(),
-            deltas: deltas_except.map(terms),
+            deltas: exchange.deltas.terms(),
         }
     }
 
@@ -365,6 +348,12 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let mut sent = follow.vector.or_else(|| exchange.shared.vector.clone()).ok_or(Fault::OutOfTurn)?;
         exchange.has_holes = follow.log_holes;
+        exchange.annexes.start(follow.cores)?;
+        // Among few shelters, a full device's anchor counts as a whole copy of what its vector has, so nothing goes as a core first.
+        if exchange.ration.is_in_force() && !self.membership.has_few_shelters() {
+            exchange.annexes.weigh_backlog(&self.log, &sent);
+        }
+        exchange.deltas.take_terms(&follow.deltas);
         if exchange.bond == Bond::Camp && exchange.feeding.is_none() {
             // While it was not following, it declined bodies for want of their summaries.
             exchange.loading.start_afresh();
@@ -456,7 +445,6 @@ impl Replica {
                 idle_at: None,
                 lean: follow.lean,
                 partial: follow.partial,
-                deltas: follow.deltas,
             });
         }
         Ok(())
@@ -493,11 +481,11 @@ impl Replica {
             feeding.sent.raise(span.stream, span.last);
             // It may be what some of the log was waiting for.
             feeding.idle_at = None;
-            let offset = feeding.offset(span);
+            let resume_at = feeding.resume_at(span);
             let bytes =
                 batched.map(|(_, bytes)| bytes.to_vec()).or_else(|| self.transit.segment(&*self.cx.disk, span))?;
             let bytes = exchange.for_peer(voucher, peer, None, bytes);
-            return self.exchanges.start_load(id, Load::Segment(span), bytes, offset);
+            return self.exchanges.start_segment((&self.log.checks, &self.cx.workers), id, (span, bytes), resume_at);
         };
         let offset = self.exchanges[&id].overtaking_core(&self.log, offset).unwrap_or(offset);
         let (_, item) = self.log.items_from(offset).next()?;
@@ -515,8 +503,21 @@ impl Replica {
         let is_whole = !item.is_core() && self.exchanges[&id].sends_whole(Some((offset, span)));
         let rows = self.pasts.within(span).filter(|_| is_whole);
         let rows: Vec<_> = rows.filter_map(|row| Some((row, self.needs_pasts(id, row)?))).collect();
-        let exchange = self.exchanges.get_mut(&id)?;
-        if is_whole && exchange.bond == Bond::Far && exchange.feeding.as_ref().is_some_and(|feeding| !feeding.lean) {
+        let (exchange, stored) = (self.exchanges.get_mut(&id)?, self.cx.disk.get(Table::Segments, &key)?);
+        let resume_at = exchange.feeding.as_ref()?.resume_at(span);
+        let has_begun_whole = resume_at.is_some_and(|prefix| prefix.length > 0 && prefix.begins(&stored));
+        // A peer that may be left with the only copy needs the segment whole at once.
+        let may_wait = is_whole
+            && !has_begun_whole
+            && exchange.sends_cores_first()
+            && rows.iter().all(|it| it.1 == Need::AfterBodies);
+        let core = may_wait.then(|| voucher.make_core(exchange.scope.home_of(Some((offset, span))), &stored)).flatten();
+        if core.is_some() || peer.district.is_some_and(|theirs| self.log.is_core_of(theirs, span.end())) {
+            exchange.annexes.note_core(span);
+        } else if is_whole
+            && exchange.bond == Bond::Far
+            && exchange.feeding.as_ref().is_some_and(|feeding| !feeding.lean)
+        {
             exchange.loading.unasked.note_segment(span);
         }
         // Bundles go abroad only after their summaries, so these have been passed over, and may have no other way out.
@@ -532,9 +533,8 @@ impl Replica {
                 Need::AfterBodies => exchange.pasts_spare.push_back(row),
             }
         }
-        let bytes = exchange.for_peer(voucher, peer, Some((offset, span)), self.cx.disk.get(Table::Segments, &key)?);
-        let (load, bytes, offset) = exchange.feeding.as_ref()?.cheapest_form(&self.log, span, bytes);
-        self.exchanges.start_load(id, load, bytes, offset)
+        let bytes = core.unwrap_or_else(|| exchange.for_peer(voucher, peer, Some((offset, span)), stored));
+        self.exchanges.start_segment((&self.log.checks, &self.cx.workers), id, (span, bytes), resume_at)
     }
 
     /// Whether an item from this peer should go into the log. `bytes` is all that it may take on disk, if it is to be kept.
@@ -584,7 +584,7 @@ impl Replica {
     pub(super) fn take_segment(&mut self, id: LinkId, segment: &Segment, bytes: &[u8]) -> Result<bool, Fault> {
         if self.log.vector().has(segment.span) {
             let is_needless = segment.is_core() && self.log.has_summaries(segment.span);
-            return Ok(!is_needless && !self.has_no_use_for(segment.span) && self.keep_again(segment, bytes));
+            return Ok(!is_needless && !self.has_no_use_for(segment.span) && self.take_again(id, segment, bytes));
         }
         if !segment.is_core() {
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
@@ -614,7 +614,7 @@ impl Replica {
             }
             self.seal_all();
         }
-        let mut on_disk = floodline_index::bytes_to_take(segment, bytes, self.log.index().is_complete());
+        let mut on_disk = self.log.index().bytes_to_take(segment, bytes);
         if self.keeper && self.is_full() && segment.cut.is_empty() && self.fits(Use::Pasts, on_disk) {
             on_disk = on_disk.saturating_sub(self.waiting.bytes_replaced_by(&*self.cx.disk, segment));
         }
@@ -663,6 +663,21 @@ impl Replica {
         }
         self.fetch_requests.review_soon(&mut self.cx);
         Ok(true)
+    }
+
+    /// Keeps a segment whose updates the log has had. Returns whether there was room.
+    pub(super) fn take_again(&mut self, id: LinkId, segment: &Segment, bytes: &[u8]) -> bool {
+        let replaces_a_core = !segment.is_core() && self.log.has_core_at(segment.span.end());
+        let is_kept = self.keep_again(segment, bytes);
+        if is_kept && replaces_a_core {
+            let (budget, (log, membership)) = (self.budget(), (&self.log, &self.membership));
+            let around = Surroundings { log, membership, districts: &self.districts };
+            self.stays.note_whole(&mut *self.cx.disk, around, self.links.peer(id), segment.span);
+            if !self.waiting.is_empty() {
+                self.waiting.store_carried(&mut self.cx, (log, membership), &mut self.body_store, budget, segment);
+            }
+        }
+        is_kept
     }
 
     /// Reads a segment into the index and the members' caches, and never stores it. Returns how many updates were new.
@@ -757,6 +772,7 @@ mod tests {
 
     use super::*;
     use crate::testbed::Testbed;
+    use crate::version::Stream;
 
     #[test]
     fn a_peer_that_has_had_very_many_streams_keeps_its_link() {

@@ -5,11 +5,17 @@ use floodline_api::Request;
 use super::*;
 use crate::gossip::state::Topic;
 use crate::link::LOCAL;
+use crate::log::{Form, Sealed};
+use crate::storage::rows::Rows;
 
 /// The second district has a genuine sighting from two vouchers, and has revoked both.
 fn disputed_sighting() -> (Testbed, RecordId) {
     let mut bed = province();
     let sighting = sighting_in_town(&mut bed);
+    // Without its hub's word, as when that hub may not vouch, the segment's vouchers are the two at the border.
+    let (disk, key) = (&mut *bed.devices[TOWN[0]].cx.disk, 0_u64.to_be_bytes());
+    let sealed: Sealed = disk.load(Table::Segments, &key).unwrap();
+    disk.save(Table::Segments, &key, &Sealed { form: Form::Whole, ..sealed });
     tour(&mut bed, TRUNK[0], &[TOWN[0], TOWN[1]]);
     for voucher in [TOWN[0], TRUNK[0]].map(|it| bed.devices[it].me.device) {
         bed.ask(TOWN[1], Request::Revoke(voucher));
