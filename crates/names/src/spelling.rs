@@ -3,6 +3,7 @@
 use any_ascii::any_ascii_char;
 use smallvec::SmallVec;
 
+use crate::characters::Character;
 use crate::normal::{is_syllable, normal_form};
 use crate::writing::Writing;
 
@@ -56,7 +57,7 @@ pub fn written_words(name: &str) -> Vec<(Word, Writing)> {
             word.extend(any_ascii_char(letter).bytes().filter(u8::is_ascii_alphanumeric));
         }
         unvowelled |= omits_vowels(letter);
-        writing = writing.max(Writing::of(letter));
+        writing = writing.max(Character::of(letter).writing);
         if (parts_words(letter) || std::mem::take(&mut family_first)) && !word.is_empty() {
             word.truncate(MAX_LETTERS);
             if std::mem::take(&mut unvowelled) {
