@@ -67,6 +67,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [A place's camp, and the time of a sighting](places-and-times.md)
 - [Running on phones and on Windows](platforms.md)
 - [Pooled indexes, and what a simulated write costs](pooled-indexes.md)
+- [Postings by word](postings-by-word.md)
 - [Priming the coder](priming-the-coder.md)
 - [What we took from earlier systems](prior-work.md)
 - [The promises, again](promises-again.md)
@@ -82,6 +83,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Rolling out to a camp](roll-out.md)
 - [Where bodies go, and whether the score earns its place](routing-bodies.md)
 - [Search on all cores](search-on-all-cores.md)
+- [Searching for all that agree](searching-for-all-that-agree.md)
 - [Searching from outside](searching-from-outside.md)
 - [The first and last bytes of a pass](short-contacts.md)
 - [Simulating a province](simulating-a-province.md)
