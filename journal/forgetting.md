@@ -82,6 +82,22 @@ Only with small disks have we seen it level. At `275cc9d`, forty handhelds of 50
 
 A [busy record](../docs/pictures/busy-record.svg) stays under 0.5 KB throughout.
 
+## Ended streams in five rows
+
+`what_a_handheld_keeps_about_the_fleet_levels_off` had long been near its limit, and failed with addenda, which do nothing in its fleet of one district. We dumped every row of every phone on each day.
+From day 42 to day 65 the worst phone grew by 7,007 bytes, of 7,037 allowed. We had blamed receipts, but they only vary: a week's volume lists that week's streams, and a camp with no laptop makes 10 to 18 of those a week.
+
+| row | growth | cause | fix |
+| --- | --- | --- | --- |
+| `left` and `seen` | 2,400 | The floor did not know its frontier. After each start, the log's frontier had every stream below the floor, and so did the next write's dependencies | The floor stores its frontier, and sends it with a base |
+| The cache's cut | 1,030 | Its vector, and a date for every stream | Two dates for each hub |
+| The index's progress | 760 | Two vectors, which are nearly always equal | One, and the difference |
+
+That takes about 2,700 bytes off the steady growth, and leaves about 3,900. Of that, 900 is three vectors and 1,800 is rows that are bounded by the fleet's size or by the disk's, and have not reached that bound by day 70.
+The first run with the fixes still grew by 6,473 of 6,871 allowed, because its last two weeks had the most streams of any that we saw, which added 2,900 to the volumes.
+
+Forgetting a vehicle's last volume sooner, or phones' empty receipts, would not widen the margin. The limit is half of what a phone keeps at day 14, and those would lower it by as much as they lower the growth.
+
 ## What still grows
 
 - A stream for each term of a hub, in every vector: about 0.5 KB a day with 4,004 handhelds. Retiring streams would touch every comparison of vectors.
