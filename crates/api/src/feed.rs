@@ -18,6 +18,10 @@ pub struct Follow {
 pub struct ChangedRecords {
     /// Each record that the page's updates changed, as it is now. Long values are `pending`. A record may come again.
     pub records: Vec<RecordView>,
+    /// The records that have been erased: delete any copy. One comes again in `records` if that is undone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<crate::schema::Id>)]
+    pub erased: Vec<crate::RecordId>,
     /// Store it together with the records, and send it for the next page. Any shelter of the fleet takes it.
     pub cursor: String,
     /// Further changes are already waiting.

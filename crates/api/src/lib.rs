@@ -5,6 +5,7 @@ mod access;
 mod accounts;
 mod description;
 mod entries;
+mod erasures;
 mod feed;
 mod health;
 mod keys;
@@ -21,6 +22,7 @@ pub use access::*;
 pub use accounts::*;
 pub use description::*;
 pub use entries::*;
+pub use erasures::*;
 pub use feed::*;
 pub use floodline_record::{
     ALIAS, BadId, DeviceId, GUEST, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, RecordId, SHORT_OBJECT_CHARS, UpdateId,

@@ -1,6 +1,6 @@
 //! What a device answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -31,6 +31,8 @@ pub enum Reply {
     Overview(crate::Overview),
     Done,
     Changes(crate::ChangedRecords),
+    Erasure(crate::Erasure),
+    Erasures(crate::Erasures),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -59,6 +61,8 @@ pub enum Refusal {
          check whether that write was made, and use a new key"
     )]
     KeyExpired,
+    #[error("that person has been erased, and nothing was written: if this is somebody else, enter them afresh")]
+    Erased,
 }
 
 impl Refusal {
@@ -75,6 +79,7 @@ impl Refusal {
             Self::Busy => "busy",
             Self::KeyReused => "key_reused",
             Self::KeyExpired => "key_expired",
+            Self::Erased => "erased",
         }
     }
 
@@ -89,6 +94,7 @@ impl Refusal {
             Self::Busy,
             Self::KeyReused,
             Self::KeyExpired,
+            Self::Erased,
         ];
         worded.into_iter().chain(fixed).find(|refusal| refusal.code() == code)
     }
@@ -140,6 +146,8 @@ pub enum Reading {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         own_writes: Vec<OwnWrite>,
     },
+    /// Staff have erased its person. It is shown again only if that is undone.
+    Erased,
 }
 
 /// An edit that this device made to a record of which it has no copy.
@@ -154,10 +162,15 @@ pub struct OwnWrite {
 }
 
 impl Reading {
+    pub fn of(view: RecordView) -> Self {
+        let is_whole = view.kind.is_some() && view.pending.is_empty() && !view.outdated;
+        if is_whole { Self::Whole(view) } else { Self::Partial(view) }
+    }
+
     pub fn view(&self) -> Option<&RecordView> {
         match self {
             Self::Whole(view) | Self::Partial(view) => Some(view),
-            Self::UnavailableHere { .. } => None,
+            Self::UnavailableHere { .. } | Self::Erased => None,
         }
     }
 }
@@ -206,6 +219,9 @@ pub struct RecordView {
     /// The values that those guests had when they checked out. Of a long value only the name is kept, with an age of "?".
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub left_as: BTreeMap<String, Vec<Value>>,
+    /// The fields of guests who have been erased, each with hashes of their names, by which an import leaves them out.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub erased: BTreeMap<String, BTreeSet<String>>,
     /// The updates that stand in for the record's create, if that has been written again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Id>)]

@@ -61,6 +61,10 @@ pub enum Request {
     Locate(Locate),
     /// At a shelter: a page of the feed of changes. Answered by `Changes`.
     Changes(crate::Follow),
+    /// Answered by `Erasures`.
+    Erasures,
+    /// At a shelter: order, undo or confirm an erasure. Answered by `Erasure`.
+    Erasure(crate::ErasureRuling),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

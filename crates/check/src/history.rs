@@ -127,7 +127,26 @@ pub enum What {
     Fetched(RecordId),
     /// Its status named this many devices whose news some held-back write waits for.
     NamedAwaited(usize),
+    /// It was asked to take that decision on the erasure of that record. It may have refused, or never answered.
+    AskedToDecide(RecordId, Decision),
+    /// It said that the record is erased, in a read or in its list of erasures.
+    CalledErased {
+        record: RecordId,
+        is_final: bool,
+    },
+    /// With a hash of the erasures and their states.
+    ListedErasures(u64),
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Decision {
+    Order,
+    Undo,
+    Confirm,
+}
+
+/// The mark of a body that an erasure has destroyed.
+pub const TOMBSTONE: u64 = u64::MAX;
 
 /// What the world does to a device.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

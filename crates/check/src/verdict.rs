@@ -53,6 +53,8 @@ clauses! {
     Age "honest reads" "an age is right, or flagged where a clock is wrong",
     Availability "honest reads" "whole, partial and unavailable here mean what they say",
     Coverage "honest reads" "a search finds what it says it covered",
+    Hidden "erasure" "only a ruling hides a record, and a device that knows of one never shows it",
+    Destroyed "erasure" "a text is destroyed only once another camp confirms, and then everywhere",
     Running "liveness" "no device stops by itself, or is left catching up or unmarked",
 }
 

@@ -77,6 +77,8 @@ pub enum FleetCommand {
     Divide(Divide),
     /// Change the addresses of a headquarters, or withdraw it
     Headquarters(Readdress),
+    /// Rule that the operation is over, so that an archive lets every device destroy its key
+    End(crate::archive::End),
     /// Bring an older copy of the key up to date, from the `fleet` file in a device's data folder
     ///
     /// Use the device that was enrolled last, if you can.
@@ -203,6 +205,7 @@ impl Command {
             Self::Fleet(FleetCommand::CatchUp { from, key }) => catch_up(from, &key, output),
             Self::Fleet(FleetCommand::Divide(divide)) => divide.run(output),
             Self::Fleet(FleetCommand::Headquarters(readdress)) => readdress.run(output),
+            Self::Fleet(FleetCommand::End(end)) => end.run(output),
             Self::Enrol(enrol) => enrol.run(output),
             Self::Delegate { shelter, to, key } => delegate(&shelter, to, &key, output),
         }

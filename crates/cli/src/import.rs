@@ -240,6 +240,7 @@ fn layout(Layout { columns, positions, answers, .. }: &Layout) -> String {
 }
 
 fn counts(progress: &Progress) -> String {
-    let Progress { added, changed, already_here, expired, bad, .. } = progress;
-    format!("{added} new, {changed} changed, {already_here} already here, {expired} expired, {bad} left out")
+    let Progress { added, changed, already_here, expired, erased, bad, .. } = progress;
+    let erased = if *erased > 0 { format!("{erased} erased earlier, ") } else { String::new() };
+    format!("{added} new, {changed} changed, {already_here} already here, {expired} expired, {erased}{bad} left out")
 }

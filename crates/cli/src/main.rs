@@ -2,6 +2,7 @@
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod allocator;
+mod archive;
 mod cautions;
 mod connection;
 mod desk;
@@ -9,6 +10,7 @@ mod devices;
 mod districts;
 mod drive;
 mod enrol;
+mod erasures;
 mod exposure;
 mod ferries;
 mod fleet;
@@ -126,6 +128,10 @@ enum Command {
     #[command(flatten)]
     Rulings(rulings::Command),
     #[command(flatten)]
+    Erasures(erasures::Command),
+    #[command(flatten)]
+    Ending(archive::Command),
+    #[command(flatten)]
     Ferries(ferries::Command),
     /// Carry records on a USB drive, or back a shelter up to one
     #[command(subcommand)]
@@ -159,6 +165,8 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Volunteers(command) => command.run(global),
         Command::Unlocking(command) => command.run(global),
         Command::Rulings(command) => command.run(global),
+        Command::Ending(command) => command.run(global),
+        Command::Erasures(command) => command.run(global),
         Command::Ferries(command) => command.run(&mut device()?, output),
         Command::Drive(command) => command.run(global),
         Command::Stranded(writes) => writes.run(stranded::Whose::Own, &mut device()?, output),
@@ -195,7 +203,9 @@ mod tests {
         let guide = concat!(
             include_str!("../../../docs/deploy.md"),
             include_str!("../../../docs/troubleshooting.md"),
-            include_str!("../../../docs/encryption.md")
+            include_str!("../../../docs/encryption.md"),
+            include_str!("../../../docs/archive.md"),
+            include_str!("../../../docs/erasure.md")
         );
         let lines = guide.lines().chain(FIRST_STEPS.lines().map(str::trim));
         let commands: Vec<_> = lines.filter(|line| line.starts_with("floodline ")).collect();

@@ -57,7 +57,7 @@ pub fn despite_early_reader(written: io::Result<()>) -> io::Result<()> {
 }
 
 /// Records are written by anyone in the valley, and must not be able to command a terminal.
-fn harmless(text: &str) -> String {
+pub fn harmless(text: &str) -> String {
     text.chars().map(|letter| if letter.is_control() && letter != '\n' { ' ' } else { letter }).collect()
 }
 

@@ -106,7 +106,7 @@ impl Command {
                 (list(device, List { kind, after, limit, window: None, camp: None })?, true)
             }
             &Self::Fetch { record, wait } => ask_until(device, Request::Fetch(record), wait.unwrap_or(0), |reply| {
-                wait.is_none() || matches!(reply, Reply::Reading(Reading::Whole(_)))
+                wait.is_none() || matches!(reply, Reply::Reading(Reading::Whole(_) | Reading::Erased))
             })?,
             &Self::Stage { update, until, wait } => {
                 let far_enough = |reply: &Reply| matches!(reply, Reply::Stage(stage) if Some(*stage) >= until);

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use crate::connection::Connection;
 use crate::fleet::KeyFile;
-use crate::output::{count, table};
+use crate::output::{count, harmless, table};
 use crate::{Global, devices};
 
 #[derive(Subcommand)]
@@ -172,7 +172,7 @@ impl Roll<'_> {
         );
         let (verb, request) =
             if revoke { ("revoke", Request::Revoke(device)) } else { ("declare lost", Request::DeclareLost(device)) };
-        subject.confirm(&format!("Only the fleet's key can undo this.{notes}\nReally {verb} {name}?"))?;
+        confirm(subject.yes, &format!("Only the fleet's key can undo this.{notes}\nReally {verb} {name}?"))?;
         self.connection.ask(request)?;
 
         let undone = undo_since.map(|since| self.undo(device, since)).transpose().map_err(|error| {
@@ -233,6 +233,7 @@ impl Roll<'_> {
             };
             match outcome {
                 Ok(()) => undone.edits.push((record, edit)),
+                Err(error) if matches!(error.downcast_ref(), Some(Refusal::Erased)) => {}
                 // It need not hold up the rest.
                 Err(error) if matches!(error.downcast_ref(), Some(Refusal::Invalid(_) | Refusal::TooLarge(_))) => {
                     undone.by_hand.push(field);
@@ -260,7 +261,7 @@ impl Roll<'_> {
         devices.dedup();
         ensure!(!devices.is_empty(), "no such ruling is known here: run this at a device that has heard of it");
         let names = devices.iter().map(|&device| self.describe(device)).collect::<Vec<_>>().join(", ");
-        subject.confirm(&format!("Whoever has them can read and write again. Really reinstate {names}?"))?;
+        confirm(subject.yes, &format!("Whoever has them can read and write again. Really reinstate {names}?"))?;
 
         if !rulings.is_empty() {
             let (authority, _lock) = key.load()?;
@@ -310,18 +311,17 @@ fn identify(text: &str, devices: &[Enrolled]) -> Result<DeviceId> {
     }
 }
 
-impl Subject {
-    fn confirm(&self, question: &str) -> Result<()> {
-        if self.yes {
-            return Ok(());
-        }
-        ensure!(std::io::stdin().is_terminal(), "this needs to be confirmed: add --yes to go ahead");
-        eprint!("{question} [y/N] ");
-        let mut answer = String::new();
-        std::io::stdin().read_line(&mut answer)?;
-        ensure!(answer.trim().to_lowercase().starts_with('y'), "nothing was done");
-        Ok(())
+/// Asks a person, unless they have said `yes` already.
+pub fn confirm(yes: bool, question: &str) -> Result<()> {
+    if yes {
+        return Ok(());
     }
+    ensure!(std::io::stdin().is_terminal(), "this needs to be confirmed: add --yes to go ahead");
+    eprint!("{} [y/N] ", harmless(question));
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    ensure!(answer.trim().to_lowercase().starts_with('y'), "nothing was done");
+    Ok(())
 }
 
 #[cfg(test)]

@@ -125,6 +125,9 @@ pub fn replaced(edit: &Edit, written: &floodline_api::Written, before: Option<&R
 
 pub fn reading(reading: &Reading, sent_for: bool) -> String {
     let advice = if sent_for { "It has been sent for." } else { "`floodline fetch` sends for it." };
+    if *reading == Reading::Erased {
+        return "Erased. `floodline erasures` says who ordered that.\n".into();
+    }
     let Some(view) = reading.view() else {
         let mut text = format!("Unavailable here. That does not mean that it does not exist. {advice}\n");
         if let Reading::UnavailableHere { own_edits: Some(edits), own_writes } = reading {

@@ -1,6 +1,6 @@
 //! Each request as HTTP, and each body that comes back as a response.
 
-use floodline_api::{Refusal, Reply, Request, Response, Session, Stage};
+use floodline_api::{ErasureRuling, Refusal, Reply, Request, Response, Session, Stage};
 use serde::{Deserialize, Serialize};
 
 use crate::ClientError;
@@ -41,6 +41,12 @@ impl Call {
             Request::Revoke(device) => ("POST", format!("devices/{device}/revoke"), Vec::new()),
             Request::HeldBack { from } => ("GET", format!("held-back?from={from}"), Vec::new()),
             Request::Stranded { from } => ("GET", format!("stranded?from={from}"), Vec::new()),
+            Request::Erasures => ("GET", "erasures".into(), Vec::new()),
+            Request::Erasure(ErasureRuling::Order(erase)) => ("POST", "erasures".into(), json(erase)),
+            Request::Erasure(ErasureRuling::Undo(id, undo)) => ("POST", format!("erasures/{id}/undo"), json(undo)),
+            Request::Erasure(ErasureRuling::Confirm(id, confirm)) => {
+                ("POST", format!("erasures/{id}/confirm"), json(confirm))
+            }
             Request::Overview => ("GET", "overview".into(), Vec::new()),
             Request::Locate(locate) => ("POST", "positions".into(), json(locate)),
             Request::Status => ("GET", "status".into(), Vec::new()),
@@ -72,6 +78,8 @@ pub fn decode(request: &Request, body: &[u8]) -> Result<Response, ClientError> {
             Request::Changes(_) => Reply::Changes(from_slice(body)?),
             Request::Links(_) => Reply::Links(from_slice(body)?),
             Request::Marks { .. } => Reply::Marks(from_slice(body)?),
+            Request::Erasures => Reply::Erasures(from_slice(body)?),
+            Request::Erasure(_) => Reply::Erasure(from_slice(body)?),
             Request::Overview => Reply::Overview(from_slice(body)?),
             Request::AcceptMarks | Request::Locate(_) => Reply::Done,
             Request::Stage(_) => {

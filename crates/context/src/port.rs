@@ -129,4 +129,6 @@ pub enum Action {
     Absent(floodline_record::DeviceId),
     /// A search may find more than before. The list has what the device's log has gained, if that is why.
     News(Vec<std::sync::Arc<floodline_record::Update>>),
+    /// An erasure has been ordered, confirmed or undone. Whoever keeps anything from a reply must ask for the erasures.
+    Erasures,
 }

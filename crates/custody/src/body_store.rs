@@ -244,9 +244,14 @@ impl BodyStore {
     ) -> Result<std::sync::Arc<Vec<(u32, UpdateId)>>, Fault> {
         // Its receipt will speak for these summaries, so damage to them must show now, even if the check is shared.
         log.read_rows(disk, body_range.span);
-        membership.checks.once(&[b"parcel", &encode(&body_range), bytes], || {
+        let check = || {
             Ok(Self::unpack(disk, log, membership, body_range, bytes)?.into_iter().map(|(n, id, _)| (n, id)).collect())
-        })
+        };
+        // Whether a tombstone passes depends on what this device has heard, so that check is not shared.
+        if !membership.erasures.condemned.get().is_empty() {
+            return check().map(std::sync::Arc::new);
+        }
+        membership.checks.once(&[b"parcel", &encode(&body_range), bytes], check)
     }
 
     /// The same check, for when the bodies themselves are wanted.
@@ -263,6 +268,10 @@ impl BodyStore {
             let is_in_lane = (stub.lane == Lane::Creates) == (body_range.lane == Lane::Creates);
             announced.extend(stub.body.filter(|_| is_in_lane).map(|digest| (n, stub.id, digest)));
         });
+        // The sweep of a new erasure may have yet to read these summaries.
+        if !membership.erasures.condemned.progress().2 {
+            log.visit(disk, body_range.span, |_, update| _ = membership.erasures.condemned.note([update]));
+        }
         if known { bundle.verify(membership, announced) } else { Err(Fault::Forged) }
     }
 
@@ -416,6 +425,24 @@ impl BodyStore {
         let starting_at = |first, last| BodyRange { lane, span: Span { stream, first, last } };
         let mut before = self.bundles.range(starting_at(0, 0)..=starting_at(n, u32::MAX)).rev();
         before.find(|(body_range, _)| body_range.span.last >= n).map(|(body_range, _)| body_range)
+    }
+
+    /// Every bundle that may have one of these bodies. Those that two devices cut differently can overlap.
+    pub fn bundles_with(&self, disk: &dyn Disk, log: &Log, ids: BTreeSet<UpdateId>) -> Vec<BodyRange> {
+        let indexed = ids.iter().filter_map(|&id| Self::place_of(disk, id));
+        let repeated = log.repeats().filter(|(_, id)| ids.contains(id)).map(|(position, _)| position);
+        let mut positions = BTreeSet::from_iter(indexed.chain(repeated).map(|it| (it.stream, it.n)));
+        // The index has only one position of a write that was placed twice, and it may not be the first.
+        let twice = BTreeSet::from_iter(log.repeats().map(|(_, id)| id).filter(|id| ids.contains(id)));
+        log.visit_originals(disk, twice, |position, _| _ = positions.insert((position.stream, position.n)));
+        let has_it = |BodyRange { span, .. }: &BodyRange| {
+            positions.range((span.stream, span.first)..).next().is_some_and(|&at| at <= (span.stream, span.last))
+        };
+        self.bundles.keys().copied().filter(has_it).collect()
+    }
+
+    pub fn forget_unpacked(&mut self) {
+        self.unpacked.take();
     }
 
     /// Those of the bundle that has this body.

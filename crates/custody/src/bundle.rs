@@ -132,6 +132,17 @@ impl Bundle {
         if self.packed.is_empty() { Some(Vec::new()) } else { decode(&inflate(&self.packed, MAX_BYTES).ok()?) }
     }
 
+    /// Puts a tombstone in place of each text that `is_erased`. Returns whether there was any.
+    pub fn entomb(&mut self, is_erased: impl Fn(UpdateId) -> bool) -> bool {
+        let mut bodies = self.open().unwrap_or_default();
+        let due = bodies.iter_mut().filter(|(id, body)| is_erased(*id) && !body.is_tombstone());
+        let has_changed = due.map(|(_, body)| *body = Body::TOMBSTONE).count() > 0;
+        if has_changed {
+            self.packed = deflate(&encode(&bodies));
+        }
+        has_changed
+    }
+
     pub fn inflate(&self) -> Option<Inflated> {
         inflate(&self.packed, MAX_BYTES).ok().map(Inflated)
     }
@@ -150,15 +161,21 @@ impl Bundle {
         match (self.body_range.lane, self.thinned_by.take()) {
             (Lane::Creates | Lane::Edits, None) => {}
             (Lane::Remains, Some((shelter, signature))) => {
-                membership.verify(shelter, REMAINS, &encode(&self), &signature)?;
+                // An erasure spoils the signature. Remains are spare copies, and a shelter asks for a text that they lack.
+                if !bodies.iter().any(|(_, body)| body.is_tombstone()) {
+                    membership.verify(shelter, REMAINS, &encode(&self), &signature)?;
+                }
                 membership.get(shelter).filter(|author| author.role == Role::Shelter).ok_or(Fault::Forged)?;
                 let kept: BTreeSet<_> = bodies.iter().map(|(id, _)| id).collect();
                 announced.retain(|(_, id, _)| kept.contains(id));
             }
             _ => return Err(Fault::Forged),
         }
-        let digests = bodies.iter().map(|(id, body)| (*id, body.digest(*id)));
-        let is_true = digests.eq(announced.iter().map(|&(_, id, digest)| (id, digest)));
+        let is_announced = |((id, body), (_, announced, digest)): (&(UpdateId, Body), &(u32, UpdateId, Digest))| {
+            let is_erased = body.is_tombstone() && membership.erasures.condemned.get().takes_text(*id);
+            id == announced && (is_erased || body.digest(*id) == *digest)
+        };
+        let is_true = bodies.len() == announced.len() && bodies.iter().zip(&announced).all(is_announced);
         let numbered = announced.into_iter().zip(bodies).map(|((n, ..), (id, body))| (n, id, body));
         is_true.then(|| numbered.collect()).ok_or(Fault::Forged)
     }

@@ -33,6 +33,7 @@ impl Disproof {
         let (BodyRange { lane, span }, mut announced) = (self.range, BTreeMap::new());
         let segments = self.segments.iter().take(MAX_SEGMENTS).filter_map(|it| Segment::verify(it, membership).ok());
         for segment in segments.filter(|it| it.span.stream == span.stream && it.cut.is_empty()) {
+            membership.erasures.condemned.note(segment.updates.iter().map(|update| &**update));
             for (n, update) in segment.entries().filter(|(n, _)| (span.first..=span.last).contains(n)) {
                 announced.insert(n, update.body.filter(|_| lane.carries(update)).map(|digest| (n, update.id, digest)));
             }

@@ -166,7 +166,7 @@ async function importFile(form, button) {
   Object.assign(bar, { hidden: false, max: file.size || 1, value: 0 });
   const poll = setInterval(async () => {
     const progress = await (await fetch("/exchange/progress")).json();
-    const done = progress.added + progress.changed + progress.already_here + progress.expired + progress.bad;
+    const done = progress.added + progress.changed + progress.already_here + progress.expired + progress.erased + progress.bad;
     if (progress.running) Object.assign(bar, progress.rows ? { max: progress.rows, value: done } : { value: progress.bytes_read });
   }, 500);
   try {

@@ -156,6 +156,27 @@ impl Device {
         Ok(reading?.view().cloned())
     }
 
+    /// As `read`, for an entry's record, but it fails if the entry has been erased.
+    pub async fn read_unless_erased(&self, entry: &EntryId) -> Outcome<Option<RecordView>> {
+        let reading: Outcome<Reading> = ask!(self, Request::Read(entry.record), Reading);
+        let is_erased_guest = |view: &RecordView| entry.guest_field().is_some_and(|it| view.erased.contains_key(&it));
+        match reading? {
+            reading if reading == Reading::Erased || reading.view().is_some_and(is_erased_guest) => {
+                Err(Refusal::Erased.into())
+            }
+            reading => Ok(reading.view().cloned()),
+        }
+    }
+
+    pub async fn erasures(&self) -> Outcome<Vec<floodline_api::Erasure>> {
+        let list: Outcome<floodline_api::Erasures> = ask!(self, Request::Erasures, Erasures);
+        Ok(list?.erasures)
+    }
+
+    pub async fn rule_on_erasure(&self, ruling: floodline_api::ErasureRuling) -> Outcome<()> {
+        Ok(self.request(Request::Erasure(ruling)).await?.map(drop)?)
+    }
+
     /// A listed record, with those of its long values that are here, if any that is `needed` is long.
     pub async fn filled_in(&self, summary: RecordView, needed: impl Fn(&str) -> bool) -> Outcome<RecordView> {
         match summary.pending.iter().any(|field| needed(field)) {

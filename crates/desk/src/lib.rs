@@ -52,6 +52,7 @@ use axum::Router;
 use axum::middleware::from_fn_with_state;
 use floodline_node::Handle;
 
+pub use address::address;
 pub use drives::{DriveReport, Drives};
 pub use entry::{check_in_note, settlement_notes};
 pub use exchange::{BadRow, Exported, Layout, Progress, UnclearCell};

@@ -41,6 +41,10 @@ impl Problem {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, say!("problem.no_answer"))
     }
 
+    pub fn is_erased(&self) -> bool {
+        self.status == StatusCode::GONE
+    }
+
     pub fn not_here() -> Self {
         Self::new(StatusCode::NOT_FOUND, say!("problem.not_here"))
     }
@@ -53,6 +57,7 @@ impl From<Refusal> for Problem {
             Refusal::CatchingUp => Self::new(StatusCode::SERVICE_UNAVAILABLE, say!("problem.catching_up")),
             Refusal::Busy => Self::new(StatusCode::SERVICE_UNAVAILABLE, say!("problem.busy")),
             Refusal::KeyExpired => Self::invalid(say!("problem.form_expired")),
+            Refusal::Erased => Self::new(StatusCode::GONE, say!("problem.refused", reason = Refusal::Erased)),
             Refusal::TooLarge(_) => Self::invalid(say!("problem.too_large")),
             other => Self::invalid(say!("problem.refused", reason = other)),
         }

@@ -1,6 +1,6 @@
 //! The writes lately made at this desk, so that each can show how safe it is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{RecordId, UpdateId, Written};
 use serde::{Deserialize, Serialize};
@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::device::Device;
 use crate::entry::EntryId;
 use crate::problem::Outcome;
+use crate::rows::Rows;
 
 const KEPT: usize = 60;
 const ROW: &str = "sent";
@@ -41,6 +42,12 @@ pub async fn note(device: &Device, written: &Written, entry: EntryId, what: Stri
     if let Err(problem) = noted.await {
         tracing::warn!(status = %problem.status, "a write is missing from the desk's list of writes");
     }
+}
+
+/// Takes the writes to these entries off the list, which says in words what each did.
+pub fn forget(rows: &mut Rows, entries: &BTreeSet<EntryId>) -> Outcome<()> {
+    let mut all: Vec<Sent> = rows.get(ROW).unwrap_or_default();
+    if all.extract_if(.., |sent| entries.contains(&sent.entry)).count() > 0 { rows.put(ROW, &all) } else { Ok(()) }
 }
 
 /// A form that has saved or corrected a report, a sighting, a check-in or an amount.

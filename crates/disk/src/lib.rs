@@ -153,6 +153,9 @@ pub trait Disk: Send {
     /// It costs nothing when there are none. After an error the disk must be opened again.
     fn commit(&mut self) -> Result<(), DiskError>;
 
+    /// Has the next commit also overwrite whatever deleted and replaced rows have left on the drive.
+    fn wipe_freed_space(&mut self) {}
+
     /// The bytes of keys and values in a table, uncommitted ones included. Cheap.
     fn bytes(&self, table: Table) -> u64;
 

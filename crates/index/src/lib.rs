@@ -5,6 +5,7 @@
 
 mod ahead;
 mod catalogue;
+mod erasing;
 mod headline;
 mod links;
 pub mod notes;
@@ -24,6 +25,7 @@ use floodline_disk::{Disk, MemoryDisk, Table};
 use floodline_fleet::Role;
 use floodline_log::{Log, Segment};
 use floodline_membership::Membership;
+use floodline_membership::condemned::Condemned;
 use floodline_names::{Likeness, Mention, NameIndex};
 use floodline_record::{DeviceId, Excerpt, Field, GUEST, Record, RecordId, Slot, Update};
 use serde::{Deserialize, Serialize};
@@ -76,6 +78,8 @@ pub struct Index {
     catalogue: Catalogue,
     /// About the room that the batch which is being folded will take, and that the updates since will.
     owed: (u64, u64),
+    /// No row has anything of these.
+    condemned: Condemned,
     /// Only in a simulation. It then takes the place of the records and the names.
     pooled: Option<Pooled>,
 }
@@ -110,7 +114,8 @@ fn replaced_name_fields(update: &Update) -> impl Iterator<Item = &str> {
 
 impl Index {
     pub fn open(disk: &dyn Disk, log: &Log, role: Role, device: DeviceId) -> Self {
-        let (records, recent) = Records::open(disk, log, role, device);
+        let ((mut records, recent), condemned) = (Records::open(disk, log, role, device), Condemned::load(disk));
+        records.strip_folding(|update| condemned.stripped(update));
         let folding = records.folding().map(|update| index_bytes(update, role == Role::Shelter)).sum();
         let mut links = LinkIndex::open(disk, role, &|id| records.get(disk, id));
         // An older store has no rows of links for the batch that it was folding, either.
@@ -119,7 +124,7 @@ impl Index {
         }
         let catalogue = Catalogue::open(disk, &records);
         let names = NameIndex::open(disk);
-        let mut index = Self { role, records, names, links, catalogue, owed: (folding, 0), pooled: None };
+        let mut index = Self { role, records, names, links, catalogue, owed: (folding, 0), pooled: None, condemned };
         let recent: Vec<_> = recent.into_iter().map(Arc::new).collect();
         index.gather(disk, log, &Vec::from_iter(&recent));
         index
@@ -172,6 +177,9 @@ impl Index {
     }
 
     fn gather(&mut self, disk: &dyn Disk, log: &Log, updates: &[&Arc<Update>]) {
+        if let Some(stripped) = self.stripped(disk, updates) {
+            return self.gather(disk, log, &Vec::from_iter(&stripped));
+        }
         // A guest who moves bed is named again. A handheld has no room for that, and an old guest is not news.
         let mut repeated = BTreeSet::new();
         if !self.role.is_vehicle() {
@@ -347,7 +355,8 @@ impl Index {
             return;
         }
         self.catalogue.discard(disk, &self.records);
-        for (id, record) in records {
+        for (id, mut record) in records {
+            self.condemned.strip(id, &mut record);
             for (field, name) in record.names() {
                 self.names.add(Mention { record: id, field: field.into(), name });
             }

@@ -199,6 +199,13 @@ impl LinkIndex {
         self.unsaved_keys.insert([FORMER_NAME, &encode(entry), &encode(&name)].concat());
     }
 
+    pub fn forget_former_names(&mut self, disk: &mut dyn Disk, is_erased: impl Fn(&EntryId) -> bool) {
+        self.flush(disk);
+        let keys = disk.keys(Table::Names, FORMER_NAME);
+        let erased = keys.iter().filter(|key| decode(&key[FORMER_NAME.len()..]).is_some_and(|entry| is_erased(&entry)));
+        erased.for_each(|key| disk.delete(Table::Names, key));
+    }
+
     /// Whether these mentions may change whom a mark covers.
     pub fn bears_on_marks(&self, mentions: &Mentions) -> bool {
         let linked = mentions.links.iter().flat_map(|(one, other)| [one, other]);

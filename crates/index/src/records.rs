@@ -124,6 +124,12 @@ impl Records {
         self.folding.values().flatten()
     }
 
+    pub fn strip_folding(&mut self, stripped: impl Fn(&Update) -> Option<Update>) {
+        for update in self.folding.values_mut().flatten() {
+            stripped(update).into_iter().for_each(|stripped| *update = Arc::new(stripped));
+        }
+    }
+
     /// Quicker than `get`, and true whenever that finds the record.
     pub fn may_have(&self, disk: &dyn Disk, id: RecordId) -> bool {
         self.folding.contains_key(&id) || self.gathered.contains_key(&id) || Self::has_row(disk, id)

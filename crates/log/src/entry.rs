@@ -156,7 +156,9 @@ impl Write {
             return Err(Fault::Garbled);
         }
         self.verify_summary(membership)?;
-        if self.update.matches(self.body.as_ref()) { Ok(()) } else { Err(Fault::Forged) }
+        let is_erased = self.body.as_ref().is_some_and(Body::is_tombstone)
+            && membership.erasures.condemned.get().takes_text_of(&self.update);
+        if is_erased || self.update.matches(self.body.as_ref()) { Ok(()) } else { Err(Fault::Forged) }
     }
 
     pub fn verify_summary(&self, membership: &Membership) -> Result<(), Fault> {

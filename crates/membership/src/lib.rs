@@ -1,6 +1,8 @@
 //! Who is in the fleet, and who no longer is.
 
+pub mod condemned;
 mod disputes;
+pub mod erasures;
 pub mod rulings;
 
 use std::cmp::Reverse;
@@ -73,6 +75,7 @@ pub struct Membership {
     /// Every device, by a fingerprint of its name's letters. It is empty until the first volunteer joins.
     by_name: BTreeSet<([u8; 8], DeviceId)>,
     pub verdicts: Verdicts,
+    pub erasures: erasures::Erasures,
     /// How many rulings, camps' names and doubts about clocks it has been given.
     pub revision: u64,
     /// The shelters that are not lost.
@@ -105,6 +108,7 @@ impl Membership {
             namesakes: BTreeSet::new(),
             by_name: BTreeSet::new(),
             verdicts: Verdicts::default(),
+            erasures: erasures::Erasures::default(),
             revision: 0,
             shelters: Vec::new(),
             shelter_sites: BTreeSet::new(),

@@ -60,6 +60,20 @@ impl NameIndex {
         }
     }
 
+    /// Blanks the mentions in the fields that are erased, and makes the words and the postings again if there were any.
+    /// Returns whether it did. A [`Searcher`] from before then does nothing.
+    pub fn forget(&mut self, disk: &mut dyn Disk, is_erased: impl Fn(RecordId, &str) -> bool) -> bool {
+        self.flush(disk);
+        let has_changed = self.pages.blank(disk, is_erased);
+        if has_changed {
+            Row::Words.delete_all(disk);
+            Row::Block.delete_all(disk);
+            *self = Self::open(disk);
+            self.flush(disk);
+        }
+        has_changed
+    }
+
     /// The words and the postings that this release stores for these names.
     pub fn stored_form(names: &[&str]) -> Vec<u8> {
         let mut inverted = InvertedIndex { block_mentions: names.len(), ..InvertedIndex::default() };

@@ -102,6 +102,29 @@ impl Pages {
         self.save_extent(disk);
     }
 
+    /// Empties the names in some fields, so that the other mentions keep their numbers. Returns whether there were any.
+    /// Everything must have been flushed.
+    pub fn blank(&self, disk: &mut dyn Disk, is_erased: impl Fn(RecordId, &str) -> bool) -> bool {
+        let is_due = |&(record, field, name): &Saved| {
+            !name.is_empty() && is_erased(record, str::from_utf8(field).unwrap_or_default())
+        };
+        let mut pages = Vec::new();
+        self.each(disk, |number, saved| pages.extend(is_due(&saved).then_some(number / PAGE_MENTIONS)));
+        pages.dedup();
+        for &number in &pages {
+            let row = load(disk, number);
+            let kept = decode(&row).map(|saved| if is_due(&saved) { (saved.0, saved.1, &[][..]) } else { saved });
+            let page = kept.fold(Vec::new(), |page, it| postcard::to_extend(&it, page).expect("a Vec takes anything"));
+            let is_done = (number + 1) * PAGE_MENTIONS <= self.flushed;
+            disk.put(
+                Table::Names,
+                &Row::Page.key(number),
+                &if is_done && is_small(disk) { deflate(&page) } else { page },
+            );
+        }
+        !pages.is_empty()
+    }
+
     /// Drops the oldest page, and says whether there was one. Everything must have been flushed.
     pub fn drop_oldest(&mut self, disk: &mut dyn Disk) -> bool {
         if self.first == self.flushed {

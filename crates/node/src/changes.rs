@@ -16,6 +16,8 @@ pub enum Changes {
     Written(Arc<[Change]>),
     /// A backup of the desk's own rows has been restored.
     DeskRestored,
+    /// An erasure has been ordered, confirmed or undone.
+    Erasures,
     /// The store has failed, and is being opened again. It may then show writes of which the feed never told.
     Missed,
 }

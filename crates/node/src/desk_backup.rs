@@ -81,6 +81,11 @@ impl DeskBackup {
         self.shared.iter().filter(|(key, _)| key.starts_with(SEARCH)).count() as u64
     }
 
+    pub(crate) fn has_drafts_in(rows: &DeskRows) -> bool {
+        let restored = under(rows, &[Self::RESTORED_TRAY.as_bytes()]);
+        !under(rows, &[IN_TRAY]).is_empty() || !restored.is_empty()
+    }
+
     pub fn has_drafts(&self) -> bool {
         self.shared.iter().any(|(key, _)| key.starts_with(IN_TRAY))
     }

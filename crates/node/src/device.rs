@@ -84,7 +84,8 @@ fn only_reads(request: &Request) -> bool {
         Read(_) | Fetch(_) | Search(_) | List(_) | Links(_) | Marks { .. } => true,
         Stage(_) | Stranded { .. } | HeldBack { .. } | Status => true,
         Create(_) | Edit(..) | AcceptMarks | Release(_) | CarryOn | DeclareLost(_) | Revoke(_) | Locate(_) => false,
-        Overview | Changes(_) => true,
+        Overview | Changes(_) | Erasures => true,
+        Erasure(_) => false,
     }
 }
 
@@ -396,7 +397,7 @@ impl Device {
     fn has_an_audience(&self, action: &Action) -> bool {
         match action {
             Action::Staged { .. } => self.events.receiver_count() > 0,
-            Action::News(_) => self.events.receiver_count() + self.changes.receiver_count() > 0,
+            Action::News(_) | Action::Erasures => self.events.receiver_count() + self.changes.receiver_count() > 0,
             _ => true,
         }
     }
@@ -419,6 +420,7 @@ impl Device {
                     Changes::written(updates).for_each(|changes| _ = self.changes.send(changes));
                     let _ = self.events.send(Event::News);
                 }
+                Action::Erasures => drop(self.changes.send(Changes::Erasures)),
                 _ => {}
             }
             self.surroundings.act(action);

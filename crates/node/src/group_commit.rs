@@ -97,6 +97,12 @@ impl Disk for GroupedDisk {
         self.store.commit()
     }
 
+    fn wipe_freed_space(&mut self) {
+        // The commit that follows must not be put off.
+        self.group.state().bytes += MAX_BYTES + 1;
+        self.store.wipe_freed_space();
+    }
+
     fn bytes(&self, table: Table) -> u64 {
         self.store.bytes(table)
     }

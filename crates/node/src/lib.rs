@@ -14,6 +14,7 @@ mod desk_rows;
 mod desk_tombstones;
 mod device;
 pub mod driven;
+mod ending;
 mod field;
 mod folder;
 mod group_commit;
@@ -39,10 +40,11 @@ pub use changes::{Change, Changes};
 pub use config::{Config, ThinLink};
 pub use desk_backup::DeskBackup;
 pub use desk_rows::DeskRows;
+pub use ending::{Ending, Extent, KeyKept};
 pub use field::Caller;
 pub use floodline_replica::{
-    Annulment, Bookmark, BoxId, Consignment, Enrolled, Freight, Loaded, Readers, Ruled, Source, Undone, Unloaded,
-    WIRE_VERSION, unload_in_rounds,
+    Annulment, Archived, Bookmark, BoxId, Consignment, Enrolled, Freight, Loaded, Readers, Ruled, Source, Undone,
+    Unloaded, WIRE_VERSION, confirm_as_fleet, unload_in_rounds,
 };
 pub use floodline_store::Syncing;
 pub use floodline_vault::{Credential, FolderKey, Vault};

@@ -239,6 +239,10 @@ impl<D: Disk> Disk for UnsavedDisk<D> {
         self.store.commit()
     }
 
+    fn wipe_freed_space(&mut self) {
+        self.store.wipe_freed_space();
+    }
+
     fn bytes(&self, table: Table) -> u64 {
         self.store.bytes(table)
     }

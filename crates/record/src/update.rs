@@ -79,6 +79,13 @@ impl Digest {
 pub struct Body(pub Vec<Json>);
 
 impl Body {
+    /// Stands for a text that an erasure has destroyed. It matches no digest, so it is taken only on an erasure's word.
+    pub const TOMBSTONE: Self = Self(Vec::new());
+
+    pub fn is_tombstone(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn digest(&self, id: UpdateId) -> Digest {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&id.to_key());

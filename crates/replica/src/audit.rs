@@ -30,21 +30,27 @@ pub fn row(table: Table, value: &[u8]) -> Option<Contents> {
 
 /// Decodes a copy of any kind. A device holds an update if it has its summary and, where that names one, its body.
 pub fn contents(kind: CopyKind, key: &[u8], value: &[u8]) -> Option<Contents> {
-    let whole = |Write { update, body, .. }| Contents {
-        bodies: body.map(|body| (update.id, body)).into_iter().collect(),
-        summaries: vec![update],
-        is_edition: false,
-    };
-    Some(match kind.open(key, value)? {
-        Content::Write(handed) => whole(handed.write),
-        Content::Entry(entry) => whole(entry.write),
-        Content::Segment(_, bytes) => {
-            let Segment { updates, cut, .. } = Segment::reopen(&bytes)?;
-            let summaries = updates.into_iter().map(Arc::unwrap_or_clone).collect();
-            Contents { summaries, bodies: Vec::new(), is_edition: !cut.is_empty() }
-        }
-        Content::Bundle(spare, _) if spare.lane == Lane::Remains => Contents::default(),
-        Content::Bundle(_, bytes) => Contents { bodies: decode::<Bundle>(&bytes)?.open()?, ..Contents::default() },
-        Content::Text(id, bytes) => Contents { bodies: vec![(id, unchecked_body(&bytes)?)], ..Contents::default() },
-    })
+    Contents::of(kind.open(key, value)?)
+}
+
+impl Contents {
+    pub(crate) fn of(content: Content) -> Option<Self> {
+        let whole = |Write { update, body, .. }| Contents {
+            bodies: body.map(|body| (update.id, body)).into_iter().collect(),
+            summaries: vec![update],
+            is_edition: false,
+        };
+        Some(match content {
+            Content::Write(handed) => whole(handed.write),
+            Content::Entry(entry) => whole(entry.write),
+            Content::Segment(_, bytes) => {
+                let Segment { updates, cut, .. } = Segment::reopen(&bytes)?;
+                let summaries = updates.into_iter().map(Arc::unwrap_or_clone).collect();
+                Contents { summaries, bodies: Vec::new(), is_edition: !cut.is_empty() }
+            }
+            Content::Bundle(spare, _) if spare.lane == Lane::Remains => Contents::default(),
+            Content::Bundle(_, bytes) => Contents { bodies: decode::<Bundle>(&bytes)?.open()?, ..Contents::default() },
+            Content::Text(id, bytes) => Contents { bodies: vec![(id, unchecked_body(&bytes)?)], ..Contents::default() },
+        })
+    }
 }

@@ -12,10 +12,12 @@ mod custody;
 mod districts;
 mod doubts;
 mod encounters;
+mod erasure;
 mod gossip;
 mod headquarters;
 mod hub;
 mod inventory;
+mod leaving;
 mod link;
 mod log;
 mod member;
@@ -66,6 +68,7 @@ use crate::encounters::Encounters;
 use crate::gossip::state::GossipState;
 use crate::hub::{Entrusted, Hub, LostSpans, StandIns, Waiting, signer};
 pub use crate::index::{Pool, SearchAhead};
+pub use crate::leaving::{Archived, Leaving};
 use crate::link::fault::Fault;
 use crate::link::{LOCAL, Links, Tunnels};
 use crate::log::forks;
@@ -95,6 +98,7 @@ use crate::timers::{Timer, Timers};
 use crate::version::{Position, Stream};
 use crate::waits::{Downtime, Wait, Waits};
 pub use crate::workers::{Work, Workers};
+pub use floodline_membership::erasures::confirm_as_fleet;
 pub use floodline_membership::rulings::{Annulment, Ruled};
 
 /// The row with the scores, and the steady clock when they were saved.
@@ -231,6 +235,7 @@ pub struct Replica {
     memory_relay: MemoryRelay,
     second_copies: custody::copies::SecondCopies,
     recent_changes: repair::RecentChanges,
+    sweep: erasure::Sweep,
     /// Contacts in a row that ended before their summaries did.
     starved_contacts: u32,
     tally: Tally,
@@ -251,6 +256,9 @@ impl Replica {
         let started = running_time(&*disk);
         let mut membership = Membership::new(&enrolment, options.checks.clone());
         membership.own_disputes = districts::disputes::last_found(&*disk, me.role);
+        membership.erasures.condemned = floodline_membership::condemned::SharedCondemned::open(&*disk);
+        let disk = erasure::ErasingDisk::over(disk, &membership.erasures.condemned);
+        let sweep = erasure::Sweep::new(&membership.erasures.condemned, options.search_ahead.clone());
         let orphans = Orphans::open(&*disk);
         let log = IndexedLog::open(&*disk, &me, &options, now.wall, orphans.end());
         options.search_ahead.attach(&*disk, log.index());
@@ -358,6 +366,7 @@ impl Replica {
             log,
             orphans,
             cache,
+            sweep,
         };
         replica.start();
         replica.cx.disk.commit().map(|()| replica)
@@ -410,6 +419,7 @@ impl Replica {
         self.review_orphans();
         self.districts.review_scoping_soon(&mut self.cx);
         self.announce_self();
+        self.witness_erasures();
         self.fold_soon();
         if self.me.role.is_vehicle() {
             self.attach(Some(LOCAL));
@@ -594,6 +604,8 @@ impl Replica {
                 break;
             }
         }
+        let Self { cx, log, body_store, outbox, cache, orphans, .. } = self;
+        self.sweep.advance(erasure::Holders { cx, log, body_store, outbox, cache, orphans });
         self.cx.disk.commit()?;
         self.placed_from_waiting = 0;
         let sendable = self.links.take_sendable();
@@ -767,6 +779,7 @@ impl Replica {
     /// Tells every part that follows the log what it has gained.
     fn log_grew(&mut self, growth: Growth) {
         let new = &Vec::from_iter(&growth.updates);
+        self.membership.erasures.condemned.note(growth.updates.iter().map(|update| &**update));
         self.scoping.note_updates(&mut self.cx, &self.districts, &self.membership, &self.log, growth.from_abroad, new);
         if !self.waiting.is_empty() || self.hub.has_told_of_held_back() {
             self.waiting.note_updates(new);
@@ -805,6 +818,7 @@ impl Replica {
         self.districts.meet_all(&mut self.cx, &self.membership, self.links.values());
         self.districts.review_scoping_soon(&mut self.cx);
         self.review_floor();
+        self.witness_erasures();
         if self.lost_spans.review(&mut self.cx, &self.membership, &self.gossip, &self.log, self.duty, &self.hub) {
             self.retry_parked(true);
         }

@@ -55,6 +55,10 @@ impl Replica {
         }
     }
 
+    pub fn leaving(&self) -> crate::Leaving<'_> {
+        crate::Leaving { me: &self.me, inventory: self.inventory(), outbox: &self.outbox, stranded: self.stranded() }
+    }
+
     /// The copies that no look at the disk would find, each with the key and the row that `audit::contents` takes.
     pub fn copies_in_memory(&self) -> impl Iterator<Item = (crate::audit::CopyKind, Vec<u8>, &[u8])> {
         self.inventory().in_memory().map(|(at, row)| (at.kind, at.key, row))

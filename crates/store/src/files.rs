@@ -9,7 +9,7 @@ use crate::cipher::Cipher;
 use crate::drive::{Drive, DriveFile, lock};
 use crate::folder::Names;
 use crate::log::{Commits, FRAME_HEADER_BYTES, HEAD_BYTES, HEADER_BYTES, Head};
-use crate::pages::{page_is_summed_or_blank, summed};
+use crate::pages::{page_is_summed_or_blank, summed, zero_gap};
 use crate::stripes::{AREA, STRIPED_PAGE_BYTES, Stripes};
 
 const JOURNAL_HEADER_BYTES: usize = 512;
@@ -204,6 +204,10 @@ impl OpenFile {
     /// SQLite writes whole pages, and besides those only headers and numbers. Anything else could be part of a row.
     fn encrypted(&self, bytes: &[u8], offset: u64) -> io::Result<Vec<u8>> {
         let mut bytes = bytes.to_vec();
+        if self.is_page(&bytes) {
+            let ledger = self.files.ledger();
+            zero_gap(&mut bytes, ledger.database.max(ledger.promised) / self.files.page_size as u64);
+        }
         match (self.purpose, bytes.len()) {
             (_, length) if length == self.files.page_size => {
                 self.files.cipher.encrypt(&mut bytes, self.purpose, offset)

@@ -21,6 +21,7 @@
 //! | `mark` | Noticing that the newest commits have been cut off |
 //! | `displaced` | Putting back files that another program has moved, replaced or deleted |
 //! | `scrub` | Reading a large store through in the background |
+//! | `search` | Decrypting the files whole, for tests of erasure |
 //! | `mend` | Putting damaged pages back as they were |
 //! | `repair` | Rescuing the rows of a store that cannot be mended |
 //!
@@ -47,6 +48,7 @@ mod pages;
 mod plan;
 mod repair;
 mod scrub;
+mod search;
 mod store;
 mod stripes;
 #[cfg(test)]
@@ -67,6 +69,7 @@ pub use mark::{is_notched, set_notch};
 pub use mend::{Unreadable, mend};
 pub use plan::MIN_CAP;
 pub use repair::{IntactRows, Rescued, read_intact_rows, recover, repair};
+pub use search::decrypted_files;
 pub use store::Store;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -35,6 +35,21 @@ pub fn page_is_summed_or_blank(page: &[u8], offset: u64) -> bool {
     page_is_summed(page, offset) || page.iter().all(|byte| *byte == 0)
 }
 
+/// Zeroes the unused middle of a page of a tree, in a database of that many `pages`. SQLite leaves copies of the rows there
+/// that it has moved to another page, and those would outlast the rows.
+pub fn zero_gap(page: &mut [u8], pages: u64) {
+    // Any other page in use begins with a page's number, whose first byte is 0 below this, or with the file's header.
+    let header = match page[0] {
+        _ if pages >= 1 << 24 => return,
+        2 | 5 => 12,
+        10 | 13 => 8,
+        _ => return,
+    };
+    let number = |at: usize| usize::from(u16::from_be_bytes([page[at], page[at + 1]]));
+    let gap = header + 2 * number(3)..number(5);
+    page.get_mut(gap).unwrap_or_default().fill(0);
+}
+
 /// Visits each whole page of a file, with its offset. Those in lost blocks come as pages that are not sound.
 pub fn each_page(file: &DriveFile, size: usize, mut visit: impl FnMut(&mut [u8], u64)) -> io::Result<()> {
     let (length, mut stride) = (file.length(), vec![0; STRIDE_BYTES as usize]);

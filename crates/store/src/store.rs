@@ -30,12 +30,13 @@ pub struct Store {
     drive: Drive,
     open_files: OpenFiles,
     next_check: Instant,
-    engine: Engine,
+    pub(crate) engine: Engine,
     mark: Mark,
     scrub: Option<Scrub>,
     plan: Plan,
     batch: Batch,
     tally: Tally,
+    is_wipe_due: bool,
     /// Bytes of pages in use at the last commit, with an estimate for the batch.
     used: u64,
     /// The first error. Nothing is committed after it.
@@ -155,6 +156,7 @@ impl Store {
             plan,
             batch,
             tally,
+            is_wipe_due: false,
             used,
             failure,
             undecodable: None,
@@ -363,7 +365,14 @@ impl Disk for Store {
             let written = self.write_batch();
             self.note(written);
         }
+        if std::mem::take(&mut self.is_wipe_due) && self.failure.get().is_none() && !self.drive.is_read_only() {
+            self.note(self.engine.wipe_free_pages());
+        }
         self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    fn wipe_freed_space(&mut self) {
+        self.is_wipe_due = true;
     }
 
     fn bytes(&self, table: Table) -> u64 {

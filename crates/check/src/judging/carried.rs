@@ -74,7 +74,7 @@ impl Judge<'_> {
     fn check_carried_drop(
         &self,
         number: WriteNo,
-        &Piece { part, in_edition, .. }: &Piece,
+        piece @ &Piece { part, in_edition, .. }: &Piece,
         (device, kind): (DeviceId, CopyKind),
         verdict: &mut Verdict,
     ) {
@@ -101,7 +101,7 @@ impl Judge<'_> {
         let needed = self.history.device_ids().filter(|it| is_other(it) && !self.is_ruled_out(*it)).take(3).count();
         let is_safe = match kind {
             // Elsewhere it is a cached copy, like a record that a phone has read.
-            CopyKind::Text => !self.is_shelter(device),
+            CopyKind::Text => !self.is_shelter(device) || self.may_destroy(piece),
             _ => others.len() >= needed && others.iter().any(|&holder| self.is_shelter(holder)),
         };
         verdict.expect(Clause::Eviction, is_still_here || is_safe, || {

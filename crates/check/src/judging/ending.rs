@@ -348,6 +348,7 @@ impl<'h> Judge<'h> {
         if self.ledger.by_id.contains_key(&id)
             && record.writes.iter().all(|number| self.is_due(group, *number))
             && group.absent_shelters < self.homes_needed()
+            && !self.erasures.is_called_erased(&group.shelters, id)
         {
             let is_whole = |view: &View| view.extent == Extent::Whole && view.copy_of.is_none();
             let whole = || {

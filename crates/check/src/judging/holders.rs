@@ -68,6 +68,8 @@ impl Judge<'_> {
             let intact = match piece.part {
                 Part::Whole => piece.mark == sent,
                 Part::Summary => piece.mark == *summary_marks[number].get_or_insert(piece.mark),
+                // The clause `Destroyed` judges whether it may be one.
+                Part::Body if piece.mark == crate::history::TOMBSTONE => true,
                 Part::Body => {
                     let rest = sent.wrapping_sub(piece.mark);
                     rest == *summary_marks[number].get_or_insert(rest)

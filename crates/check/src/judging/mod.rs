@@ -5,6 +5,7 @@ mod carried;
 mod copies;
 mod districts;
 mod ending;
+mod erasures;
 mod exceptions;
 mod holders;
 mod ledger;
@@ -45,6 +46,7 @@ pub fn judge(history: &History) -> Verdict {
         judge.pass_time(event.at);
         judge.event = number;
         judge.consider(event, &mut verdict);
+        judge.consider_for_erasures(event.device, &event.what, &mut verdict);
         if history.every_commit || matches!(event.what, What::Census) {
             judge.check_holders(&mut verdict);
             judge.check_carried_drops(&mut verdict);
@@ -52,6 +54,7 @@ pub fn judge(history: &History) -> Verdict {
     }
     judge.check_unproven(&mut verdict);
     judge.check_ending(&mut verdict);
+    judge.check_erasures_in_the_end(&mut verdict);
     verdict.remarks = judge.remarks();
     verdict
 }
@@ -82,6 +85,8 @@ struct Judge<'h> {
     versions: versions::Versions,
     origins: Vec<writes::Origin>,
     repairs: repairs::Repairs,
+    erasures: erasures::Erasures,
+    has_erasures: bool,
     closing: Option<ending::Closing<'h>>,
 }
 
@@ -157,6 +162,8 @@ impl<'h> Judge<'h> {
             versions: versions::Versions::default(),
             origins: vec![writes::Origin::default(); ledger.entries.len()],
             repairs: repairs::Repairs::default(),
+            erasures: erasures::Erasures::default(),
+            has_erasures: history.events.iter().any(|event| matches!(event.what, What::AskedToDecide(..))),
             closing: None,
         }
     }
@@ -206,6 +213,7 @@ impl<'h> Judge<'h> {
             What::NamedAwaited(devices) => self.named_awaited(device, *devices, verdict),
             What::Closing => self.closing = Some(self.begin_closing()),
             What::NewSession | What::Unanswered(_) | What::Census => {}
+            What::AskedToDecide(..) | What::CalledErased { .. } | What::ListedErasures(_) => {}
         }
     }
 

@@ -40,6 +40,9 @@ impl Recorder {
         if matches!(request, Request::CarryOn) {
             lock(&self.stand_ins).allow(device, at);
         }
+        if let Request::Erasure(ruling) = request {
+            self.asked_to_decide(at, device, ruling);
+        }
         let ignored = match request {
             Request::Edit(record, _) => !self.follows(*record) && !self.movers.contains(&device),
             _ => false,
@@ -84,6 +87,7 @@ impl Recorder {
             if let others @ 1.. = views_in(reply).into_iter().filter(|view| !self.follows(view.id)).count() {
                 self.note(at, device, What::ShowedOthers(others));
             }
+            self.note_erasures(at, device, reply);
             self.note_unsampled_past(at, device, &asked.request, reply);
         }
     }
@@ -130,6 +134,9 @@ impl Recorder {
             }),
             (Request::Edit(record, edit), Reply::Written(written)) => {
                 self.follows(*record).then(|| self.wrote(asked, reduce::edit(*record, edit, written)))
+            }
+            (&(Request::Read(record) | Request::Fetch(record)), Reply::Reading(Reading::Erased)) => {
+                Some(What::CalledErased { record, is_final: false })
             }
             (Request::Read(record) | Request::Fetch(record), Reply::Reading(reading)) => {
                 let extent = if matches!(reading, Reading::Whole(_)) { Extent::Whole } else { Extent::Partial };

@@ -57,6 +57,9 @@ impl Recorder {
             }
         }
         requests.extend(unsettled.into_iter().map(|update| (update.writer.device, Request::Stage(update))));
+        if !lock(&self.erasures).is_empty() {
+            requests.extend((1..=self.devices.len() as u32).map(|device| (DeviceId(device), Request::Erasures)));
+        }
         requests.retain(|(device, _)| !destroyed.contains(device));
         requests
     }

@@ -3,6 +3,7 @@
 mod clients;
 mod closing;
 mod disks;
+mod erasures;
 pub mod reduce;
 mod stand_ins;
 mod unsampled;
@@ -38,6 +39,8 @@ pub struct Recorder {
     rows: Mutex<disks::Rows>,
     disks: Vec<Mutex<disks::Known>>,
     stand_ins: Mutex<stand_ins::StandIns>,
+    /// The records of each erasure.
+    erasures: Mutex<std::collections::BTreeMap<floodline_api::ErasureId, Vec<RecordId>>>,
     /// The devices that change camp, and the shelters of their camps.
     movers: HashSet<DeviceId>,
     hosts: HashSet<DeviceId>,
@@ -66,6 +69,7 @@ impl Recorder {
             rows: Mutex::default(),
             disks: devices.iter().map(|_| Mutex::default()).collect(),
             stand_ins: Mutex::default(),
+            erasures: Mutex::default(),
             movers: HashSet::new(),
             hosts: HashSet::new(),
             unsampled: Mutex::default(),

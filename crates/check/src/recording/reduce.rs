@@ -129,7 +129,8 @@ pub fn summary(update: &Update, in_edition: bool) -> Piece {
 }
 
 pub fn body(id: UpdateId, body: &Body) -> Piece {
-    let mark = body.0.iter().map(mark_of_json).fold(0, u64::wrapping_add);
+    let sum = body.0.iter().map(mark_of_json).fold(0, u64::wrapping_add);
+    let mark = if body.is_tombstone() { crate::history::TOMBSTONE } else { sum };
     Piece { id, part: Part::Body, in_edition: false, mark, notes: None }
 }
 

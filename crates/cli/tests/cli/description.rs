@@ -112,6 +112,17 @@ fn real_replies_have_exactly_the_described_form() {
     api.send("POST", "/v1/devices/{number}/lost", "4", None);
     api.send("POST", "/v1/devices/{number}/revoke", "4", None);
     api.send("POST", "/v1/marks/accept", "", None);
+    let order = json!({"entries": [ana, format!("{hall}.1")], "staff": "Noor"});
+    let id_of = |erasure: Value| erasure["id"].as_str().unwrap().to_owned();
+    let undone = id_of(api.send("POST", "/v1/erasures", "", Some(&order)));
+    api.send("POST", "/v1/erasures/{id}/undo", &undone, Some(&json!({})));
+    let erasure = id_of(api.send("POST", "/v1/erasures", "", Some(&order)));
+    api.send("GET", "/v1/erasures", "", None);
+    site.run("desk", &format!("erasures confirm {erasure} --with-fleet-key --yes"));
+    assert_eq!(api.send("POST", "/v1/erasures/{id}/confirm", &erasure, Some(&json!({})))["state"], "final");
+    assert_eq!(api.send("GET", "/v1/records/{id}", &ana, None)["availability"], "erased");
+    api.send("GET", "/v1/records/{id}", &hall, None);
+    api.send("POST", "/v1/changes", "", Some(&json!({})));
     assert_eq!(api.send("POST", "/v1/carry-on", "", None)["error"], "invalid", "nothing has been lost");
     Api::of(&site, "one").send("GET", "/v1/status", "", None);
 

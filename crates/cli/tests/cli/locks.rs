@@ -20,7 +20,7 @@ impl Site {
         if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
     }
 
-    fn with_password(&self, device: &str, line: &str, password: &str) -> Result<(), String> {
+    pub fn with_password(&self, device: &str, line: &str, password: &str) -> Result<(), String> {
         self.typing(self.command(device, line), password)
     }
 

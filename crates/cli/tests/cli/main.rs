@@ -7,6 +7,7 @@ mod description;
 mod districts;
 mod drives;
 mod edits;
+mod ending;
 mod enrolment;
 mod following;
 mod full_drives;

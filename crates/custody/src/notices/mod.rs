@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 
+use floodline_api::ErasureId;
 use floodline_context::Checks;
 use floodline_context::fault::Fault;
 use floodline_context::rows::{Rows, decode, encode, fingerprint};
@@ -18,6 +19,7 @@ use floodline_disk::{Disk, Table};
 use floodline_fleet::{Certificate, DistrictId, PublicKey, Role, SecretKey, Signature, SignedMap, edition_alias};
 use floodline_membership::Disputes;
 use floodline_membership::Membership;
+use floodline_membership::erasures::{Dossier, Step};
 use floodline_membership::rulings::{Annulment, Ruled, Ruling, Stamp};
 use floodline_record::{DeviceId, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
@@ -75,6 +77,8 @@ pub enum Topic {
     Clock,
     /// What its author, a shelter, has found wrong with the cores in its log.
     Disputes,
+    /// One step in the erasure of a person.
+    Erasure(ErasureId, Step),
 }
 
 impl Topic {
@@ -82,6 +86,7 @@ impl Topic {
     pub fn is_about_the_membership(self) -> bool {
         self < Self::Asks
             || matches!(self, Self::CampName | Self::Map | Self::BorderCalls | Self::Clock | Self::Disputes)
+            || matches!(self, Self::Erasure(..))
     }
 
     /// Whether repairs and restores must keep it. Its author works the others out afresh.
@@ -151,6 +156,7 @@ pub enum Content {
     Fork(Box<ForkProof>),
     Clock(ClockDoubts),
     Disputes(Disputes),
+    Erasure(Box<Dossier>),
 }
 
 impl Notice {
@@ -226,6 +232,7 @@ impl Notice {
             Topic::Fork(_) => Content::Fork(decode(&self.content)?),
             Topic::Clock => Content::Clock(decode(&self.content)?),
             Topic::Disputes => Content::Disputes(decode(&self.content)?),
+            Topic::Erasure(..) => Content::Erasure(decode(&self.content)?),
             Topic::Doubts => Content::Doubts(decode(&self.content)?),
             Topic::Attestations => Content::Attestations(decode(&self.content)?),
             Topic::CampName => Content::CampName(decode(&self.content)?),
@@ -275,6 +282,10 @@ impl Notice {
                     let proof = decode::<ForkProof>(&self.content).ok_or(Fault::Garbled)?;
                     proof.verify(membership)?;
                     proof.stream() == stream
+                }
+                (Topic::Erasure(id, step), _) => {
+                    decode::<Dossier>(&self.content).ok_or(Fault::Garbled)?.verify(membership, id, step, author)?;
+                    true
                 }
                 (Topic::Map, _) => false,
                 (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor | Topic::Found, _) => true,
@@ -449,6 +460,13 @@ impl GossipState {
             (Content::Disputes(disputes), _) => {
                 membership.disputes.insert(author, disputes);
                 membership.revision += 1;
+                false
+            }
+            (Content::Erasure(dossier), _) => {
+                if let Topic::Erasure(id, step) = topic {
+                    membership.erasures.add(id, step, author, *dossier);
+                    membership.revision += 1;
+                }
                 false
             }
             // Two sites may turn out to be one.

@@ -74,6 +74,8 @@ pub struct Progress {
     pub disputed: u64,
     pub already_here: u64,
     pub expired: u64,
+    /// The rows of people who have been erased. Nothing of them is written.
+    pub erased: u64,
     pub bad: u64,
     pub bad_rows: Vec<BadRow>,
     /// What the person should know of rows that were not left out, and of the file's columns.
@@ -101,7 +103,7 @@ pub struct Progress {
 impl Progress {
     /// How many rows have been dealt with.
     pub fn rows_done(&self) -> u64 {
-        self.added + self.changed + self.already_here + self.expired + self.bad
+        self.added + self.changed + self.already_here + self.expired + self.erased + self.bad
     }
 }
 
@@ -119,6 +121,7 @@ enum Fate {
     Disputed,
     AlreadyHere,
     Expired,
+    Erased,
 }
 
 /// What a parser finds.
@@ -174,6 +177,8 @@ impl Import {
             Ok(Fate::Disputed) => (progress.changed, progress.disputed) = (progress.changed + 1, progress.disputed + 1),
             Ok(Fate::AlreadyHere) => progress.already_here += 1,
             Ok(Fate::Expired) => progress.expired += 1,
+            Ok(Fate::Erased) => progress.erased += 1,
+            Err(problem) if problem.is_erased() => progress.erased += 1,
             Err(problem) if problem.status == StatusCode::UNPROCESSABLE_ENTITY => {
                 progress.bad += 1;
                 if progress.bad_rows.len() < MAX_BAD_ROWS {

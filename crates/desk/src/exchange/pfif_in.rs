@@ -502,7 +502,7 @@ impl People<'_> {
     /// The record of this fleet that an id was made from, if it is here.
     async fn own_record(&self, id: &str) -> Outcome<Option<RecordView>> {
         match source_of(id) {
-            Some(source) => self.import.device.read(source.record).await,
+            Some(source) => self.import.device.read_unless_erased(&source).await,
             None => Ok(None),
         }
     }
@@ -526,7 +526,8 @@ impl People<'_> {
         let (indexed, mut views): (BTreeSet<_>, _) =
             (links.pairs.iter().map(|pair| pair.1.record).collect(), Vec::new());
         for &record in &indexed {
-            views.push(device.read(record).await?.ok_or_else(|| Problem::invalid(say!("exchange.record_not_here")))?);
+            let view = device.read_unless_erased(&record.into()).await?;
+            views.push(view.ok_or_else(|| Problem::invalid(say!("exchange.record_not_here")))?);
         }
         if let Some(record) = made_here.filter(|record| !indexed.contains(record)) {
             views.extend(device.read(record).await?);

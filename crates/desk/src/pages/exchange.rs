@@ -116,13 +116,14 @@ fn options(query: BTreeMap<String, String>) -> Outcome<Options> {
 }
 
 fn outcome(progress: &Progress, subject: Subject, options: &Options) -> Markup {
-    let Progress { added, changed, disputed, already_here, expired, bad, .. } = *progress;
+    let Progress { added, changed, disputed, already_here, expired, erased, bad, .. } = *progress;
     let counts = [
         ("added", added),
         ("changed", changed - disputed),
         ("disputed", disputed),
         ("already_here", already_here),
         ("expired", expired),
+        ("erased", erased),
         ("bad", bad),
     ];
     let has_questions = progress.layout.as_ref().is_some_and(|layout| !layout.questions.is_empty());

@@ -19,12 +19,12 @@ use crate::words::term;
 use crate::{sent, tray};
 
 /// Each is its page's address, icon and wording.
-const SECTIONS: [&str; 15] = [
+const SECTIONS: [&str; 16] = [
     "find", "waiting", "report", "sighting", "rosters", "supplies", "missing", "messages", "tray", "overview", "sent",
-    "exchange", "status", "devices", "staff",
+    "exchange", "status", "devices", "erasures", "staff",
 ];
 /// The sections that other devices do not have.
-const AT_SHELTERS: [&str; 2] = ["tray", "devices"];
+const AT_SHELTERS: [&str; 3] = ["tray", "devices", "erasures"];
 pub const TRAY: &str = "/tray";
 /// How many sections fit along the bottom of a phone.
 const AT_HAND: usize = 4;

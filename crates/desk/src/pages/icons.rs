@@ -14,6 +14,7 @@ pub fn icon(name: &str) -> Markup {
         "messages" => "M4 5h16v11H10l-4 4v-4H4z",
         "tray" => "M3 13l3-8h12l3 8v6H3zM3 13h5l1.5 3h5l1.5-3h5",
         "devices" => "M11 16H4V5h15v2M2 19h9M15 10h7v11h-7z",
+        "erasures" => "M4 7h16M9 7V4h6v3M6 7l1 13h10l1-13",
         "history" => "M21 12a9 9 0 1 1-18 0 9 9 0 0 1 18 0M12 7v5l3 3",
         "overview" => "M3 6l6-2 6 2 6-2v14l-6 2-6-2-6 2zM9 4v14M15 6v14",
         "sent" => "m2 13 5 5L17 6M13 17l1 1 8-10",

@@ -8,6 +8,7 @@ mod dispute;
 mod downloads;
 mod driver;
 mod editing;
+mod erasures;
 mod exchange;
 mod find;
 mod fleet;
@@ -67,6 +68,7 @@ pub fn routes() -> Router {
         .route("/tray/{ticket}/drop", post(tray::drop_card))
         .route("/tray/{ticket}/discard-all", post(tray::discard_all))
         .merge(fleet::routes())
+        .merge(erasures::routes())
         .route_layer(from_fn(shelters_only));
     let for_a_shelters_public = Router::new()
         .route(visitors::ADDRESS, get(visitors::show).post(visitors::submit))

@@ -39,7 +39,9 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
     let graph = Graph::around(&visit.device, entry.iter().cloned().collect(), now).await?;
     let person = graph.person(&id);
     let is_a_person = entry.is_some() && person.is_some();
+    let is_erased = entry.is_none() && visit.device.read_unless_erased(&id).await.is_err_and(|it| it.is_erased());
     let (title, contents) = match (&view, entry.as_ref().zip(person)) {
+        _ if is_erased => (say!("erasures.erased"), html! { p.lead { (say!("erasures.erased_why")) } }),
         (None, _) => (
             say!("record.unavailable"),
             html! { (ask_for(&visit, &id, say!("record.unavailable_why"), say!("record.send_for"))) },
@@ -139,6 +141,7 @@ fn deeds(visit: &Visit, view: &RecordView, entry: &Entry, person: &Person, marks
                 button name=(WITHHELD) value="yes" { (icon("lock")) (say!("record.withheld")) }
             }
         }))
+        (super::erasures::button(visit, &entry.id))
     }
 }
 

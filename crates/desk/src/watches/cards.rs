@@ -121,6 +121,16 @@ struct State {
     cards: BTreeMap<String, Card>,
     is_complete: bool,
     requested: BTreeSet<String>,
+    /// The searches for people who have been erased, which have no cards.
+    erased: BTreeSet<String>,
+}
+
+impl State {
+    fn describe(&mut self, id: String, sought: Sought) {
+        if !self.erased.contains(&id) {
+            self.cards.entry(id).or_default().sought = sought;
+        }
+    }
 }
 
 impl Cards {
@@ -196,20 +206,26 @@ impl Cards {
     }
 
     pub(super) fn describe(&self, id: &str, sought: Sought) {
-        self.state().cards.entry(id.into()).or_default().sought = sought;
+        self.state().describe(id.into(), sought);
+    }
+
+    pub(super) fn set_erased(&self, erased: BTreeSet<String>) {
+        let mut state = self.state();
+        state.cards.retain(|id, _| !erased.contains(id));
+        state.erased = erased;
     }
 
     /// Pages run on other threads, and see all of these or none.
     pub(super) fn describe_all(&self, reports: Vec<(String, Sought)>) {
         let mut state = self.state();
         for (id, sought) in reports {
-            state.cards.entry(id).or_default().sought = sought;
+            state.describe(id, sought);
         }
     }
 
     pub(super) fn follow_row(&self, id: &str, watch: Option<&Watch>) {
         let mut state = self.state();
-        if let Some(watch) = watch {
+        if let Some(watch) = watch.filter(|_| !state.erased.contains(id)) {
             let new = || Card { sought: Sought::of_row(watch), ..Card::default() };
             let card = state.cards.entry(id.into()).or_insert_with(new);
             (card.is_stopped, card.is_end_noted) = (watch.is_stopped, watch.is_end_noted);

@@ -10,6 +10,7 @@
 
 mod arrivals;
 mod cards;
+mod erased;
 mod known;
 mod schedule;
 mod search;

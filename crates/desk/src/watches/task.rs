@@ -132,6 +132,9 @@ pub async fn stand(device: Device, cards: Arc<Cards>) {
 impl Task {
     /// `changes` is missing if the feed has skipped some.
     fn take(&mut self, changes: Option<Changes>) {
+        if let Some(Changes::Erasures) = changes {
+            self.rests_until = Instant::now();
+        }
         match changes {
             // Such a device has few searches, and its feed does not tell of every record that it can read.
             Some(Changes::Written(_)) if !self.is_shelter => {
@@ -283,6 +286,7 @@ impl Task {
 
     /// Makes a card for every row and every open report that stands here, and queues them all.
     async fn read_all(&mut self, device: &Device) -> Outcome<()> {
+        super::erased::forget(device, &self.cards).await?;
         self.adopt_camps().await?;
         let cards = self.cards.clone();
         let read_rows = device.rows(move |rows| {

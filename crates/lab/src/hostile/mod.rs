@@ -1,6 +1,7 @@
 //! Small hostile worlds, drawn from seeds, played in the simulator and judged by the checker.
 
 mod crowded;
+mod erasures;
 mod hardship;
 mod headquarters;
 mod province;

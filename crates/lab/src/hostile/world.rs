@@ -90,6 +90,11 @@ pub struct Draw {
     /// The only hardship in harsh worlds. Each seed picks one or more, unless given.
     #[arg(long, requires = "harsh")]
     pub hardship: Option<Hardship>,
+    /// Add people whom shelters erase, and then undo or confirm that.
+    // Nothing else tests erasure under faults. It is off so that a seed keeps its world. Turn it on after a change to how
+    // texts are stored or checked. See journal/erasure.md.
+    #[arg(long, conflicts_with = "crowded_radio")]
+    pub erasures: bool,
 }
 
 pub(super) struct World {
@@ -119,6 +124,9 @@ pub(super) struct World {
     pub spared_truck: String,
     /// Yet to be destroyed, whatever else happens.
     doomed: Vec<String>,
+    has_erasures: bool,
+    /// How many people have been made for erasing.
+    pub erasable: usize,
 }
 
 macro_rules! tell {
@@ -171,6 +179,8 @@ pub fn world(seed: u64, draw: Draw) -> String {
         spared_shelter: "s0".into(),
         spared_truck: "t0".into(),
         doomed: Vec::new(),
+        has_erasures: draw.erasures,
+        erasable: 0,
     };
     if draw.harsh {
         world.begin_hardships();
@@ -247,13 +257,13 @@ impl World {
         items.choose(&mut self.rng).expect("there is always a choice").clone()
     }
 
-    fn device(&mut self, suits: impl Fn(&str, Option<&str>) -> bool) -> Option<String> {
+    pub fn device(&mut self, suits: impl Fn(&str, Option<&str>) -> bool) -> Option<String> {
         let fit: Vec<_> = self.devices.iter().filter(|(name, camp)| suits(name, camp.as_deref())).collect();
         fit.choose(&mut self.rng).map(|(name, _)| name.clone())
     }
 
     /// Mostly someone in this camp.
-    fn person(&mut self, camp: &str) -> String {
+    pub fn person(&mut self, camp: &str) -> String {
         if !self.bridges.is_empty() && self.rng.gen_bool(0.15) {
             return self.device(|name, _| name.starts_with(['t', 'd'])).unwrap_or(self.spared_truck.clone());
         }
@@ -345,6 +355,9 @@ impl World {
 
     pub fn burst(&mut self) {
         let mut camp = self.pick(&self.camps.clone());
+        if self.has_erasures {
+            super::erasures::advance(self, &camp);
+        }
         if self.prose == LONG_PROSE && self.rng.gen_bool(0.15) {
             self.glut(&camp);
         }
@@ -383,7 +396,7 @@ impl World {
         format!("{}{length}", if self.has(Hardship::Noise) { '^' } else { '~' })
     }
 
-    fn prose(&mut self) -> String {
+    pub fn prose(&mut self) -> String {
         let length = self.between(f64::from(self.prose) / 20.0, self.prose.into());
         self.text(length)
     }

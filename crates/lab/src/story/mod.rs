@@ -2,6 +2,7 @@
 //!
 //! Hostile worlds are drawn as stories too, so that a failing one can be cut down and kept as a test.
 
+mod erasing;
 mod expect;
 mod parse;
 mod words;
@@ -23,6 +24,7 @@ pub struct Story {
 enum Interlude {
     Expect(Expectation),
     PlugIn(Time, DeviceId),
+    Erasing(erasing::Erasing),
 }
 
 /// How a story turned out.
@@ -67,6 +69,7 @@ impl Story {
             for interlude in &self.interludes {
                 match interlude {
                     Interlude::Expect(expectation) => surprises.extend(expectation.surprise(&mut valley)?),
+                    Interlude::Erasing(erasing) => erasing.play(&mut valley)?,
                     Interlude::PlugIn(at, device) => {
                         valley.run_until(*at)?;
                         valley.plug_in(*device, &mut drive)?;

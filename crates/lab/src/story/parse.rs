@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 use floodline_api::{Create, DeviceId, Kind, List, Request, Search};
+use floodline_check::history::Decision;
 
+use super::erasing::Erasing;
 use super::expect::Expectation;
 use super::{Interlude, Story, words};
 use crate::scenario::{CampSpec, Contact, DeviceSpec, Event, Events, Fault, FaultKind, Move, Op, PASS};
@@ -164,6 +166,9 @@ impl Teller {
                 self.index(carrier)?;
                 self.routes.insert(carrier.into(), stops.iter().map(|stop| stop.to_string()).collect());
             }
+            ["erase", shelter, record] => self.decide(shelter, Decision::Order, record)?,
+            ["unerase", shelter, record] => self.decide(shelter, Decision::Undo, record)?,
+            ["confirm", shelter, record] => self.decide(shelter, Decision::Confirm, record)?,
             ["round"] => self.round()?,
             ["heal"] => self.heal(HEALING_ROUNDS, BETWEEN_ROUNDS)?,
             ["heal", span] => {
@@ -301,6 +306,13 @@ impl Teller {
 
     fn present(&self) -> Vec<String> {
         self.scenario.devices.iter().map(|spec| spec.device.clone()).filter(|it| !self.gone.contains(it)).collect()
+    }
+
+    fn decide(&mut self, shelter: &str, decision: Decision, record: &str) -> Result<(), String> {
+        let erasing = Erasing { at: self.now, shelter: self.device(shelter)?, decision, record: record.into() };
+        self.interludes.push(Interlude::Erasing(erasing));
+        self.now = self.now + ANSWER + ANSWER;
+        Ok(())
     }
 
     fn plug_in(&mut self, device: &str) -> Result<(), String> {

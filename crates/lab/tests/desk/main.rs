@@ -12,6 +12,7 @@ mod casework;
 mod clocks;
 mod counting;
 mod doubtful_cells;
+mod erasing;
 mod exchange;
 mod imports;
 mod keys;

@@ -6,6 +6,7 @@ mod demo;
 mod digests;
 mod drill;
 mod ended_streams;
+mod erasures;
 mod exports;
 mod false_alarms;
 mod fetching;

@@ -61,6 +61,7 @@ stories! {
     concurrent_edits
     cut_off_camp_fills
     damaged_disks
+    erased_person
     handheld_revoked
     only_current_bodies_spread
     only_relay_destroyed
@@ -185,7 +186,8 @@ fn a_device_keeps_its_order_in_a_world_where_damage_erases_its_past() {
 fn hostile_worlds_keep_every_promise() {
     let trial = hostile::trial(0..2000, Draw::default(), || ()).unwrap();
     assert!(trial.failures.is_empty(), "{}\nseeds: {:?}", trial.verdict, trial.failures);
-    for &clause in Clause::ALL {
+    // Only the worlds of `erasures.rs` have erasures.
+    for &clause in Clause::ALL.iter().filter(|it| !matches!(it, Clause::Hidden | Clause::Destroyed)) {
         assert!(trial.verdict.cases(clause) > 0, "no world put {clause:?} to the test");
     }
 }

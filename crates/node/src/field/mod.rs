@@ -339,7 +339,7 @@ impl Surroundings for Field {
                 }
             }
             Action::Close(id) => self.close(id),
-            Action::Respond { .. } | Action::Staged { .. } | Action::News(_) => {}
+            Action::Respond { .. } | Action::Staged { .. } | Action::News(_) | Action::Erasures => {}
             Action::Present { .. } | Action::Absent(_) => {}
         }
     }

@@ -1,4 +1,4 @@
-//! The routes that `floodline drive` uses. Their bodies are the replica's own encoding, which is not a stable
+//! The routes that `floodline drive` and `archive` use. Their bodies are the replica's own encoding, which is not a stable
 //! interface, so they are left out of the OpenAPI description.
 
 use axum::Router;
@@ -7,14 +7,14 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::post;
-use floodline_fleet::Certificate;
+use floodline_fleet::{Certificate, Role};
 use floodline_replica::{Bookmark, BoxId, Consignment};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::reply::{Outcome, Problem};
 use super::request::IgnoredBody;
-use crate::{Changes, DeskBackup, Handle, Unavailable};
+use crate::{Changes, DeskBackup, Extent, Handle, Unavailable};
 
 /// Room for the largest single piece, after a helping of small ones.
 const MAX_BODY_BYTES: usize = 2 << 20;
@@ -26,6 +26,7 @@ pub fn routes() -> Router<Handle> {
         .route("/finish", post(finish))
         .route("/readers", post(readers))
         .route("/annulled", post(annulled))
+        .route("/extent", post(extent))
         .route("/standing", post(standing))
         .route("/desk/load", post(load_desk))
         .route("/desk/unload", post(unload_desk).layer(DefaultBodyLimit::max(2 * DeskBackup::MAX_BYTES)))
@@ -66,6 +67,18 @@ async fn readers(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {
 
 async fn annulled(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {
     pack(handle.with_replica(|replica| replica.annulled_rulings()).await?)
+}
+
+async fn extent(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {
+    if handle.claims().role != Role::Shelter {
+        return Err(Problem::new(StatusCode::FORBIDDEN, "not_a_shelter", "only a shelter can write an archive"));
+    }
+    let advice =
+        "a repair has left gaps in this shelter's log: write the archive at another, or after a vehicle has passed";
+    let through = handle.with_replica(|replica| replica.leaving().through()).await?;
+    let through = through.ok_or(Problem::new(StatusCode::CONFLICT, "catching_up", advice))?;
+    let (fleet, shelter) = (handle.fleet(), handle.claims().name.clone());
+    pack(Extent { fleet: fleet.name.clone(), root: fleet.root, shelter, through })
 }
 
 async fn standing(State(handle): State<Handle>, body: Bytes) -> Outcome {

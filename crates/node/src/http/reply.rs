@@ -34,7 +34,7 @@ pub struct Problem {
     #[serde(skip)]
     status: StatusCode,
     /// For programs: `invalid`, `too_large`, `full`, `catching_up`, `not_written_here`, `not_custodied`,
-    /// `not_a_shelter`, `not_delegated`, `busy`, `key_reused`, `key_expired`, `unauthorized`, `forbidden`,
+    /// `not_a_shelter`, `not_delegated`, `busy`, `key_reused`, `key_expired`, `erased`, `unauthorized`, `forbidden`,
     /// `no_such_route`, `locked`, `disk_full` or `unavailable`. After the last two a write may or may not have been
     /// made, and should be sent again with the same key.
     error: &'static str,
@@ -58,6 +58,7 @@ impl Problem {
             Refusal::NotWrittenHere => StatusCode::NOT_FOUND,
             Refusal::NotCustodied | Refusal::KeyReused | Refusal::KeyExpired => StatusCode::CONFLICT,
             Refusal::NotAShelter => StatusCode::FORBIDDEN,
+            Refusal::Erased => StatusCode::CONFLICT,
             Refusal::Busy => StatusCode::TOO_MANY_REQUESTS,
         };
         Self { session: Some(session), ..Self::new(status, refusal.code(), refusal) }

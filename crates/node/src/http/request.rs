@@ -109,6 +109,8 @@ impl Client {
             Reply::Status(status) => answer(status, session),
             Reply::Overview(overview) => answer(overview, session),
             Reply::Changes(changes) => answer(changes, session),
+            Reply::Erasure(erasure) => answer(erasure, session),
+            Reply::Erasures(erasures) => answer(erasures, session),
             Reply::Done => answer(Done {}, session),
         })
     }

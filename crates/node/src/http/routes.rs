@@ -8,8 +8,9 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use floodline_api::schema::{Entries, Entry, Id, KindName};
 use floodline_api::{
-    ChangedRecords, Create, DeviceId, Edit, EntryId, Follow, Found, Kind, Links, List, Listing, Locate, Marks,
-    Overview, Reading, RecordId, Request, Search, Status, Stranded, UpdateId, Written,
+    ChangedRecords, Confirm, Create, DeviceId, Edit, EntryId, Erase, Erasure, ErasureId, ErasureRuling, Erasures,
+    Follow, Found, Kind, Links, List, Listing, Locate, Marks, Overview, Reading, RecordId, Request, Search, Status,
+    Stranded, Undo, UpdateId, Written,
 };
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi, ToSchema};
@@ -37,6 +38,9 @@ pub fn v1() -> Router<Handle> {
         .route("/carry-on", post(carry_on))
         .route("/devices/{number}/lost", post(lost))
         .route("/devices/{number}/revoke", post(revoke))
+        .route("/erasures", get(erasures).post(erase))
+        .route("/erasures/{id}/undo", post(undo_erasure))
+        .route("/erasures/{id}/confirm", post(confirm_erasure))
         .route("/invitations", post(invite))
         .route("/status", get(status))
         .route("/overview", get(overview))
@@ -50,7 +54,7 @@ pub fn v1() -> Router<Handle> {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Floodline", description = "One device's view of the valley's records."),
-    paths(create, list, changes, read, edit, fetch, release, super::keys::key, search, links, marks, accept_marks, stage, stranded, held_back, carry_on, lost, revoke, invite, status, overview, locate),
+    paths(create, list, changes, read, edit, fetch, release, super::keys::key, search, links, marks, accept_marks, stage, stranded, held_back, carry_on, lost, revoke, erasures, erase, undo_erasure, confirm_erasure, invite, status, overview, locate),
     components(schemas(Problem, Id, Entry, KindName)),
     security(("token" = []))
 )]
@@ -205,6 +209,38 @@ async fn lost(client: Client, Path(number): Path<u32>, _: IgnoredBody) -> Outcom
 #[utoipa::path(post, path = "/v1/devices/{number}/revoke", params(("number" = u32, Path, minimum = 1)), responses((status = OK, body = Answer<Done>)))]
 async fn revoke(client: Client, Path(number): Path<u32>, _: IgnoredBody) -> Outcome {
     client.ask(Request::Revoke(DeviceId(number))).await
+}
+
+/// List the erasures that this device has heard of
+#[utoipa::path(get, path = "/v1/erasures", responses((status = OK, body = Answer<Erasures>)))]
+async fn erasures(client: Client) -> Outcome {
+    client.ask(Request::Erasures).await
+}
+
+/// At a shelter: erase a person's entries
+///
+/// Every device that hears of it hides them. Nothing is destroyed until it is confirmed. Repeating it changes nothing.
+#[utoipa::path(post, path = "/v1/erasures", request_body = Erase, responses((status = OK, body = Answer<Erasure>)))]
+async fn erase(client: Client, Body(erase): Body<Erase>) -> Outcome {
+    client.ask(Request::Erasure(ErasureRuling::Order(erase))).await
+}
+
+/// At a shelter: undo an erasure that is not final
+#[utoipa::path(
+    post, path = "/v1/erasures/{id}/undo", params(("id" = String, Path, pattern = "^[0-9a-fA-F]{16}$")),
+    request_body = Undo, responses((status = OK, body = Answer<Erasure>))
+)]
+async fn undo_erasure(client: Client, Path(id): Path<ErasureId>, Body(undo): Body<Undo>) -> Outcome {
+    client.ask(Request::Erasure(ErasureRuling::Undo(id, undo))).await
+}
+
+/// At a shelter of another camp, or with the fleet's key: confirm an erasure, so that it becomes final
+#[utoipa::path(
+    post, path = "/v1/erasures/{id}/confirm", params(("id" = String, Path, pattern = "^[0-9a-fA-F]{16}$")),
+    request_body = Confirm, responses((status = OK, body = Answer<Erasure>))
+)]
+async fn confirm_erasure(client: Client, Path(id): Path<ErasureId>, Body(confirm): Body<Confirm>) -> Outcome {
+    client.ask(Request::Erasure(ErasureRuling::Confirm(id, confirm))).await
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -59,6 +59,13 @@ struct Addendum {
 
 type Texts = Vec<(UpdateId, serde_bytes::ByteBuf)>;
 
+/// The ids of the texts in a stored addendum.
+pub(crate) fn texts_in(row: &[u8]) -> Vec<UpdateId> {
+    let addendum = decode(row).and_then(|(_, row): (Millis, serde_bytes::ByteBuf)| decode::<Addendum>(&row));
+    let texts = addendum.and_then(|it| decode::<Texts>(&inflate(&it.packed, MAX_UNPACKED_BYTES).ok()?));
+    texts.into_iter().flatten().map(|(id, _)| id).collect()
+}
+
 fn signed_bytes(address: Address, packed: &[u8]) -> Vec<u8> {
     encode(&(address, serde_bytes::Bytes::new(packed)))
 }

@@ -210,6 +210,7 @@ impl Replica {
         let length = bytes.len() as u64;
         let fits = self.make_room_for(Use::Summaries, length);
         if fits {
+            self.membership.erasures.condemned.note(segment.updates.iter().map(|update| &**update));
             self.log.put_back(&mut *self.cx.disk, segment, bytes);
             self.review_holes();
         }

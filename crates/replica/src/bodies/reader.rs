@@ -21,6 +21,10 @@ pub(crate) struct BodyReader<'a> {
 
 impl BodyReader<'_> {
     pub fn get(&self, id: UpdateId, digest: Digest) -> Option<Body> {
+        // Nobody need ask for it, or wait for it.
+        if self.membership.erasures.condemned.get().takes_text(id) {
+            return Some(Body::TOMBSTONE);
+        }
         // A body in the hold was checked against its writer's own summary when it came.
         let disk = self.disk;
         match self.body_store.body(disk, self.log, id) {

@@ -12,10 +12,15 @@ use floodline_record::RecordId;
 
 use crate::log::Log;
 use crate::storage::rows::{decode, encode, fingerprint};
+use crate::storage::trailing::Trailing;
 use crate::version::{Span, VersionVector};
 
 #[derive(Default)]
-pub(super) struct Cursor(VersionVector);
+pub(super) struct Cursor {
+    read: VersionVector,
+    /// A print of the erasures that the follower has been told of.
+    pub erasures: Option<[u8; 8]>,
+}
 
 /// It catches a cursor that has been cut or mistyped, or is another fleet's. It need not stop a forger, who would only
 /// mislead themselves.
@@ -27,13 +32,17 @@ impl Cursor {
     pub fn parse(text: &str, fleet: &PublicKey) -> Result<Self, Refusal> {
         let bytes = URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
         let checked = bytes.split_last_chunk().filter(|(body, sum)| checksum(fleet, body) == **sum);
-        checked.and_then(|(body, _)| decode(body)).map(Self).ok_or_else(|| {
-            Refusal::Invalid("that is not a cursor of this fleet: send the last one unchanged, or none to start".into())
-        })
+        checked.and_then(|(body, _)| decode(body)).map(|(read, Trailing(erasures))| Self { read, erasures }).ok_or_else(
+            || {
+                Refusal::Invalid(
+                    "that is not a cursor of this fleet: send the last one unchanged, or none to start".into(),
+                )
+            },
+        )
     }
 
     pub fn text(&self, fleet: &PublicKey) -> String {
-        let mut bytes = encode(&self.0);
+        let mut bytes = encode(&(&self.read, Trailing(self.erasures)));
         bytes.extend(checksum(fleet, &bytes));
         URL_SAFE_NO_PAD.encode(bytes)
     }
@@ -41,14 +50,14 @@ impl Cursor {
     /// Goes back before the positions that the log lacks, and returns how many they are. Until they return, the follower
     /// may be given older versions of their records, so it must be told of them again.
     pub fn rewind_to(&mut self, log: &Log) -> u64 {
-        let before = self.0.total();
-        let shared = self.0.iter().map(|(stream, n)| (stream, n.min(log.vector().get(stream))));
-        self.0 = shared.filter(|&(_, n)| n > 0).collect();
-        before - self.0.total()
+        let before = self.read.total();
+        let shared = self.read.iter().map(|(stream, n)| (stream, n.min(log.vector().get(stream))));
+        self.read = shared.filter(|&(_, n)| n > 0).collect();
+        before - self.read.total()
     }
 
     pub fn is_at_end_of(&self, log: &Log) -> bool {
-        self.0.covers(log.vector())
+        self.read.covers(log.vector())
     }
 
     /// Passes up to `limit` updates in the log's order, and returns their records. It never passes one that it cannot read.
@@ -58,7 +67,7 @@ impl Cursor {
             return Ok(records);
         }
         for (_, item) in log.items_from(0) {
-            let (Span { stream, last, .. }, passed) = (item.span, self.0.get(item.span.stream));
+            let (Span { stream, last, .. }, passed) = (item.span, self.read.get(item.span.stream));
             if passed >= last {
                 continue;
             }
@@ -66,7 +75,7 @@ impl Cursor {
             if !log.visit(disk, span, |_, update| records.push(update.record())) {
                 return Err(Refusal::CatchingUp);
             }
-            self.0.raise(stream, span.last);
+            self.read.raise(stream, span.last);
             room -= span.last - passed;
             if room == 0 {
                 return Ok(records);

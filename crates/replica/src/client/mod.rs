@@ -38,6 +38,7 @@ use std::collections::BTreeMap;
 use floodline_api::{HeldBack, MAX_LINKS_ASKED, Refusal, Reply, Request, Response, Session, Stage};
 pub(crate) use floodline_log::seen::{self, Seen};
 use floodline_record::{RecordId, UpdateId};
+use rand_chacha::rand_core::RngCore;
 
 pub(crate) use self::carrying_on::Loss;
 use self::gathered::Gathered;
@@ -58,6 +59,7 @@ pub(crate) use self::view::Presenter;
 use crate::custody::Standing;
 use crate::encounters::overview::Sources;
 use crate::encounters::positions::Positions;
+use crate::erasure::{Clerk, Screen};
 use crate::gossip::state::Topic;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
@@ -177,7 +179,7 @@ impl Replica {
             let first_word = self.started + FIRST_WORD;
             let is_local = matches!(
                 pending.request,
-                Request::Status | Request::Overview | Request::DeclareLost(_) | Request::Revoke(_)
+                Request::Status | Request::Overview | Request::Erasures | Request::DeclareLost(_) | Request::Revoke(_)
             );
             let behind = behind
                 || (self.past.is_behind(self.log.vector())
@@ -195,8 +197,8 @@ impl Replica {
             let answer = query.filter(|_| !behind).map(|query| self.answer(&query));
             return self.respond(number, answer.unwrap_or_default());
         }
-        let unsure =
-            !matches!(pending.request, Request::Status | Request::Overview) && (behind || !self.clients.vouched_for);
+        let unsure = !matches!(pending.request, Request::Status | Request::Overview | Request::Erasures)
+            && (behind || !self.clients.vouched_for);
         // A hub that has already been silent for as long as a request would wait is not waited for again.
         let is_hub_silent = self.links.upstream.is_some_and(|hub| self.links.is_silent(self.cx.now, hub, PATIENCE));
         match (query.or(unsure.then_some(Query::Nothing)), self.links.upstream) {
@@ -329,7 +331,10 @@ impl Replica {
         let fetch = matches!(request, Request::Fetch(_));
         let shown_copies = self.local().shown_copies_in(&answer);
         token.iter().filter(|_| !behind).for_each(|token| self.inherit(token, number));
+        let preempted = Screen(&self.membership.erasures).preempt(&request);
         let result = match request {
+            _ if let Some(result) = preempted => result,
+            Request::Erasures => Ok(Reply::Erasures(Clerk(self.presenter()).list())),
             Request::Status => Ok(Reply::Status(Box::new(
                 self.status(behind || recovering || self.recovery.is_listing_own_records(self.local())),
             ))),
@@ -395,7 +400,15 @@ impl Replica {
             }
             Request::Release(record) => self.release(record, &answer),
             Request::CarryOn => self.carry_on(),
+            Request::Erasure(ruling) => {
+                let nonce = self.cx.rng.next_u64();
+                Clerk(self.presenter()).rule(&self.enrolment.secret, nonce, ruling).and_then(|(id, step)| {
+                    step.into_iter().for_each(|(step, dossier)| self.publish(Topic::Erasure(id, step), &dossier));
+                    Clerk(self.presenter()).describe(id).map(Reply::Erasure)
+                })
+            }
         };
+        let result = result.map(|reply| Screen(&self.membership.erasures).reply(asked, reply));
         if let Ok(reply) = &result {
             for record in self.clients.shown_copies.note_shown(&mut self.cx, &mut self.cache, shown_copies, reply) {
                 self.recorder().note_unkept(record);

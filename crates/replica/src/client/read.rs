@@ -176,8 +176,7 @@ impl Replica {
         let mut view = self.view(&self.presenter().news().latest(self.districts.own()), id, &record, &bodies, copy_of);
         view.pending_values =
             pending::pending_values(&self.membership, &self.outdated, self.me.device, id, &record, &bodies);
-        let is_whole = view.kind.is_some() && view.pending.is_empty() && !view.outdated;
-        Ok(if is_whole { Reading::Whole(view) } else { Reading::Partial(view) })
+        Ok(Reading::of(view))
     }
 
     /// This device's edits to a record of which it has no copy, merged into one.
@@ -372,6 +371,7 @@ impl Replica {
         let (rewound, limit) = (cursor.rewind_to(&self.log), follow.limit.unwrap_or(USUAL_CHANGES));
         let (mut ids, mut listed) =
             (cursor.advance(&*self.cx.disk, &self.log, limit.clamp(1, MAX_RESULTS))?, BTreeSet::new());
+        ids.extend(crate::erasure::Clerk(self.presenter()).changed_since(&mut cursor.erasures));
         ids.retain(|&id| listed.insert(id));
         // The cursor must not pass a record that cannot be shown yet.
         let copies = ids.into_iter().map(|id| Some((id, self.choose(id, None)?.0)));
@@ -379,7 +379,13 @@ impl Replica {
         self.recorder().note_versions(copies.iter().map(|(id, record)| (*id, record)));
         let latest = self.presenter().news().latest(self.districts.own());
         let records = copies.iter().map(|(id, copy)| self.view(&latest, *id, copy, &BTreeMap::new(), None)).collect();
-        Ok(ChangedRecords { records, cursor: cursor.text(&fleet), more: !cursor.is_at_end_of(&self.log), rewound })
+        Ok(ChangedRecords {
+            records,
+            erased: Vec::new(),
+            cursor: cursor.text(&fleet),
+            more: !cursor.is_at_end_of(&self.log),
+            rewound,
+        })
     }
 
     fn coverage(&self, scope: Scope, source: Option<String>) -> Coverage {

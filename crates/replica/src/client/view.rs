@@ -137,11 +137,17 @@ impl<'a> Presenter<'a> {
             withheld,
             departed,
             left_as,
+            erased: BTreeMap::new(),
             created_again: created_again(self.membership, id, record),
             outdated: outdated.is_some(),
             revoked: bears_on_revoked(self.membership, id, record),
         }
         .with_camps(|device| self.membership.home_camp(device))
+    }
+
+    /// A record's short values, for a caller that shows them to nobody.
+    pub fn summary(&self, id: RecordId, record: &Record) -> RecordView {
+        self.record(&self.news().latest(None), id, record, &BTreeMap::new(), None)
     }
 
     /// As of this device's view, and so of what it shows.

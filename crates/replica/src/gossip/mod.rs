@@ -200,6 +200,7 @@ impl Replica {
             Content::Map | Content::Retracted => {}
             Content::Found => self.publish_above(version, topic, &()),
             Content::Annulment(annulment) => self.publish_above(version, topic, &annulment),
+            Content::Erasure(dossier) => self.publish_above(version, topic, &dossier),
             Content::Asks(_) => self.publish_above(version, topic, &self.fetch_requests.asks()),
             Content::Fork(proof) => self.publish_above(version, topic, &proof),
             Content::Doubts(old) => {
@@ -309,6 +310,12 @@ impl Replica {
             self.fetch_requests.review_soon(&mut self.cx);
             self.hub.replace_lost_keepers(&mut self.cx, &self.membership);
         }
+        if let Topic::Erasure(..) = pin.0 {
+            self.cx.actions.push(crate::Action::Erasures);
+        }
+        if let Topic::Erasure(..) | Topic::Ruling(Ruling::Annulled(_)) = pin.0 {
+            self.witness_erasures();
+        }
         if let Topic::Ruling(Ruling::Readmitted(..) | Ruling::Annulled(_)) = pin.0 {
             // A device that has been ignored until now may be in range.
             election::reconsider(&mut self.cx);
@@ -328,6 +335,15 @@ impl Replica {
             self.cx
                 .timers
                 .set(Timer::MakeRoom, self.cx.now + if self.is_full() { EVIDENCE_DELAY } else { Millis::minutes(1) });
+        }
+    }
+
+    pub(crate) fn witness_erasures(&mut self) {
+        // A device that is catching up may have forgotten an undo.
+        if !self.is_read_only && !self.past.is_behind(self.log.vector()) {
+            for (id, dossier) in self.membership.confirmations_to_witness(self.me.device) {
+                self.publish(Topic::Erasure(id, floodline_membership::erasures::Step::Final), &dossier);
+            }
         }
     }
 

@@ -170,6 +170,12 @@ impl Waiting {
         self.remember(row);
     }
 
+    /// The row with its write changed, if `change` says that it has changed it.
+    pub fn rewritten(row: &[u8], change: impl FnOnce(&mut Handed) -> bool) -> Option<Vec<u8>> {
+        let mut row = crate::storage::rows::decode::<Row>(row)?;
+        change(&mut row.handed).then(|| crate::storage::rows::encode(&row))
+    }
+
     pub fn decode(row: &[u8]) -> Option<Handed> {
         crate::storage::rows::decode::<Row>(row).map(|row| row.handed)
     }

@@ -43,7 +43,7 @@ impl SharedKey {
         }
     }
 
-    pub(super) fn parse(key: &[u8]) -> Option<Self> {
+    pub fn parse(key: &[u8]) -> Option<Self> {
         match key.split_at_checked(1)? {
             (Self::SECOND_COPIES, rest) => match UpdateId::from_key(rest).filter(|id| id.to_key() == rest) {
                 Some(id) => Some(Self::SecondCopy(id)),

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use floodline_api::List;
 use floodline_disk::Disk;
 use floodline_fleet::{Claims, DistrictId, Role};
+use floodline_membership::condemned::Condemned;
 use floodline_record::{DeviceId, Kind, Record, RecordId, Target, Timestamp, Update};
 
 use crate::Options;
@@ -96,6 +97,11 @@ impl IndexedLog {
     /// See [`Index::catalogue_some`].
     pub fn catalogue_some(&mut self, disk: &dyn Disk, membership: &Membership) {
         self.index.catalogue_some(disk, membership);
+    }
+
+    /// See [`Index::destroy`].
+    pub fn destroy(&mut self, cx: &mut Context, condemned: &Condemned, search_ahead: &crate::SearchAhead) {
+        self.index.destroy(&mut *cx.disk, &self.log, condemned, search_ahead, cx.now);
     }
 
     pub fn set_wall(&mut self, wall: Timestamp) {

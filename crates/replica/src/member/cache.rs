@@ -133,6 +133,14 @@ impl Cache {
         cache
     }
 
+    /// A row of the journal with some updates replaced, unless `replacement` gives none.
+    pub fn page_with(row: &[u8], replacement: impl Fn(&Update) -> Option<Update>) -> Option<Vec<u8>> {
+        let mut page: Page = crate::storage::rows::decode(row)?;
+        let due = page.refresh.updates.iter_mut().filter_map(|update| Some((replacement(update)?, update)));
+        let replaced = due.map(|(new, update)| *update = Arc::new(new));
+        (replaced.count() > 0).then(|| encode(&page))
+    }
+
     pub fn has_cut(disk: &dyn Disk) -> bool {
         disk.get(Table::State, CUT).is_some()
     }
@@ -428,7 +436,7 @@ impl Cache {
         (0..std::mem::take(&mut self.pages)).for_each(|page| disk.delete(Table::CacheJournal, &page.to_be_bytes()));
     }
 
-    pub(super) fn drop_body(disk: &mut dyn Disk, record: RecordId, id: UpdateId) {
+    pub fn drop_body(disk: &mut dyn Disk, record: RecordId, id: UpdateId) {
         disk.delete(Table::CacheBodies, &body_key(record, id));
     }
 

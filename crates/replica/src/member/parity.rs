@@ -62,6 +62,14 @@ impl Parity {
         self.0.remove(&number).into_iter().for_each(|stripe| Self::toggle(disk, stripe, number));
     }
 
+    /// Keeps the parity in step while `change` rewrites that write's row.
+    pub fn around_a_change(&mut self, disk: &mut dyn Disk, number: u64, change: impl FnOnce(&mut dyn Disk)) {
+        let stripe = self.0.get(&number).copied();
+        stripe.into_iter().for_each(|stripe| Self::toggle(disk, stripe, number));
+        change(disk);
+        stripe.into_iter().for_each(|stripe| Self::toggle(disk, stripe, number));
+    }
+
     fn toggle(disk: &mut dyn Disk, stripe: u64, number: u64) {
         let Some(row) = disk.get(Table::Outbox, &number.to_be_bytes()) else { return };
         let key = stripe.to_be_bytes();

@@ -39,7 +39,10 @@ impl Engine {
         }
         self.fold(Folding::Emptying)?;
         self.set_journal_mode("truncate")?;
-        self.transact(limit, || self.apply(batch, STAGED))?;
+        // The journal would need room for a copy of each page that is zeroed. A wipe sees to those.
+        self.run("PRAGMA secure_delete = FAST")?;
+        let staged = self.transact(limit, || self.apply(batch, STAGED));
+        self.run("PRAGMA secure_delete = ON").and(staged)?;
         self.set_journal_mode("wal")?;
         self.work_off_pending()
     }
@@ -76,7 +79,7 @@ impl Engine {
     }
 
     /// Fails as full if `work` grows the database past `limit`, or the journal past the cap.
-    fn transact(&self, limit: u64, work: impl FnOnce() -> Result<(), DiskError>) -> Result<(), DiskError> {
+    pub(super) fn transact(&self, limit: u64, work: impl FnOnce() -> Result<(), DiskError>) -> Result<(), DiskError> {
         if self.vfs.files().logged_bytes() > self.plan.log_limit() && !self.is_folded.get() {
             self.fold_if_there_is_room(Folding::InPlace)?;
         }

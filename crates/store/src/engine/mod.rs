@@ -1,6 +1,7 @@
 //! The database: one ordered map from keys to checksummed values, changed a batch at a time.
 
 mod commit;
+mod wipe;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -205,7 +206,7 @@ impl Engine {
         }
         engine.set_journal_mode("wal")?;
         engine.run(&format!(
-            "PRAGMA synchronous = FULL; PRAGMA secure_delete = OFF; PRAGMA cache_size = -{};
+            "PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA cache_size = -{};
              PRAGMA wal_autocheckpoint = 0; PRAGMA journal_size_limit = {};",
             plan.cache_bytes() / 1024,
             plan.log_limit() * 5 / 4,

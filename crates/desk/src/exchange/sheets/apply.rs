@@ -62,7 +62,7 @@ pub async fn apply(import: &Import, mut plan: impl Iterator<Item = Decision>, is
             if let Some((name, unread)) = waits.filter(|_| fate.is_ok()) {
                 import.list_waiting(&name, unread, true);
             }
-            left_out.extend(fate.is_err().then_some(line));
+            left_out.extend(fate.as_ref().is_err_and(|problem| !problem.is_erased()).then_some(line));
             stop = stop.and(import.tally(line, fate));
         }
         stop?;

@@ -347,7 +347,14 @@ pub async fn check(
     for Planned { decision, keys, id, name, unread } in rows {
         let mut records = keys.iter().filter_map(|key| imported.get(key)).map(|entry| entry.record);
         let view = match records.find(|record| !claimed.contains(record)) {
-            Some(record) => Some(device.read(record).await?.ok_or_else(Problem::no_answer)?),
+            Some(record) => match device.read_unless_erased(&record.into()).await {
+                Err(problem) if problem.is_erased() => {
+                    claimed.insert(record);
+                    checked.push(Decision { fate: Ok(Fate::Erased), remark: None, write: None, ..decision });
+                    continue;
+                }
+                view => Some(view?.ok_or_else(Problem::no_answer)?),
+            },
             None => None,
         };
         let view = view.filter(|view| imported.contains_key(&keys[0]) || !has_other_tag(view, &id));

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{CAMP, Edit, EntryId, Kind, Place, RecordId, RecordView};
+use floodline_api::{CAMP, Edit, EntryId, Kind, Place, RecordId, RecordView, name_print};
 use floodline_sheets::comparable;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -105,6 +105,16 @@ pub fn plan<'a>(
     let key = |place: Place| (comparable(&place.camp), comparable(&place.name));
     let rosters = records().rev().map(|view| (key(Place::of(view)), Roster::Existing(view.id))).collect();
     let taken = stored.iter().filter_map(|it| Some((Roster::Existing(it.id.record), it.id.guest_field()?))).collect();
+    let mut taken: BTreeSet<_> = taken;
+    let mut erased = BTreeMap::<_, Vec<_>>::new();
+    for view in records().filter(|view| !view.erased.is_empty()) {
+        taken.extend(view.erased.keys().map(|field| (Roster::Existing(view.id), field.clone())));
+        erased.entry(key(Place::of(view))).or_default().push(view);
+    }
+    let is_erased = move |row: &Row| {
+        let mut rosters = erased.get(&(comparable(&row.camp), row.place_key())).into_iter().flatten();
+        rosters.any(|it| it.erased.values().any(|names| names.contains(&name_print(it.id, &row.texts[Cell::Name]))))
+    };
     let spellings = stored.iter().rev().map(|it| (comparable(&it.place.name), it.place.name.clone())).collect();
     let supplies = stored.iter().filter(|it| it.id.guest.is_none());
     let items = supplies.map(|it| (key(it.place.clone()), comparable(&it.texts[Cell::Name]))).collect();
@@ -113,6 +123,10 @@ pub fn plan<'a>(
         Planner { context, note_fields, spellings, items, origins, rosters, taken, untried: BTreeMap::new() };
     let matches = match_rows(&rows.good, &stored, context);
     let good = rows.good.into_iter().zip(matches).map(move |(row, found)| match found {
+        Match::New | Match::LeftOut(_) if context.options.namesakes != Some(Namesakes::New) && is_erased(&row) => {
+            let remark = Some(say!("erasures.row"));
+            Decision { line: row.line, fate: Ok(Fate::Erased), remark, write: None, waits: None }
+        }
         Match::New
             if planner.has_item(&row) && row.version.is_none() && context.options.namesakes != Some(Namesakes::New) =>
         {

@@ -114,6 +114,7 @@ impl Desk {
             Ok(Fate::Changed) => 'c',
             Ok(Fate::Disputed) => 'd',
             Ok(Fate::AlreadyHere | Fate::Expired) => 'h',
+            Ok(Fate::Erased) => '0',
             Err(_) => 'x',
         };
         decisions.iter().map(letter).collect()

@@ -147,6 +147,12 @@ impl SecondCopies {
         copies
     }
 
+    /// The row with its write changed, if `change` says that it has changed it.
+    pub fn rewritten(row: &[u8], change: impl FnOnce(&mut Handed) -> bool) -> Option<Vec<u8>> {
+        let mut handed = Self::decode(row)?;
+        change(&mut handed).then(|| encode(&Row::of(&handed)))
+    }
+
     pub fn decode(row: &[u8]) -> Option<Handed> {
         decode(row).map(Row::into_handed)
     }

@@ -1,0 +1,43 @@
+//! Recording what is asked and said about erasures. Only those of whole records are judged.
+
+use std::time::Duration;
+
+use floodline_api::{DeviceId, Erasure, ErasureRuling, ErasureState, RecordId, Reply};
+
+use super::{Recorder, lock, reduce};
+use crate::history::{Decision, What};
+
+fn records(erasure: &Erasure) -> Vec<RecordId> {
+    erasure.entries.iter().filter(|it| it.entry.guest.is_none()).map(|it| it.entry.record).collect()
+}
+
+impl Recorder {
+    pub(super) fn asked_to_decide(&self, at: Duration, device: DeviceId, ruling: &ErasureRuling) {
+        let of = |id| lock(&self.erasures).get(id).cloned().unwrap_or_default();
+        let (decision, records) = match ruling {
+            ErasureRuling::Order(erase) => (Decision::Order, erase.entries.iter().map(|entry| entry.record).collect()),
+            ErasureRuling::Undo(id, _) => (Decision::Undo, of(id)),
+            ErasureRuling::Confirm(id, _) => (Decision::Confirm, of(id)),
+        };
+        records.into_iter().for_each(|record| self.note(at, device, What::AskedToDecide(record, decision)));
+    }
+
+    pub(super) fn note_erasures(&self, at: Duration, device: DeviceId, reply: &Reply) {
+        let erasures = match reply {
+            Reply::Erasure(erasure) => std::slice::from_ref(erasure),
+            Reply::Erasures(list) => &list.erasures[..],
+            _ => return,
+        };
+        for erasure in erasures {
+            lock(&self.erasures).insert(erasure.id, records(erasure));
+            let is_final = erasure.state == ErasureState::Final;
+            for record in records(erasure).into_iter().filter(|_| erasure.state != ErasureState::Undone) {
+                self.note(at, device, What::CalledErased { record, is_final });
+            }
+        }
+        if matches!(reply, Reply::Erasures(_)) {
+            let states = erasures.iter().map(|it| reduce::hash(format!("{} {:?}", it.id, it.state).as_bytes()));
+            self.note(at, device, What::ListedErasures(states.fold(0, u64::wrapping_add)));
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! Plants marker strings, erases their person, and looks for them in every row of every device.
+
+use floodline_api::{Create, EntryId, Kind, Reading, Reply, Request, Search, Stage};
+use floodline_disk::{Disk, MemoryDisk, Table};
+use floodline_fleet::Role::{Shelter, Truck};
+use floodline_record::{Body, RecordId, inflate};
+use serde_json::{Value, json};
+
+use super::tests::{EAST, NORTH, PHONE, SOUTH, TRUCK, valley};
+use crate::bodies::{BodyStore, Bundle};
+use crate::inventory::CopyKind;
+use crate::link::fault::Fault;
+use crate::member::Outbox;
+use crate::storage::rows::{decode, encode};
+use crate::testbed::{Testbed, noise};
+use crate::{Millis, Source};
+
+const NAME: &str = "Zubeida Quillfeather";
+const TEXT: &str = "Xylophagous";
+
+fn text(marker: &str, seed: usize) -> Value {
+    json!(format!("{marker} {}", noise(seed, 300).as_str().unwrap()))
+}
+
+/// The row, and whatever is compressed inside it. It knows nothing of any row's layout.
+fn unpacked(row: &[u8]) -> Vec<u8> {
+    let starts = (0..row.len()).filter(|&at| row[at..].starts_with(&[0x28, 0xb5, 0x2f, 0xfd]));
+    let frames = starts.filter_map(|at| (at + 5..=row.len()).find_map(|end| inflate(&row[at..end], 1 << 20).ok()));
+    [row.to_vec(), frames.flat_map(|frame| unpacked(&frame)).collect()].concat()
+}
+
+fn has(bytes: &[u8], marker: &str) -> bool {
+    unpacked(bytes).to_ascii_lowercase().windows(marker.len()).any(|it| it == marker.to_lowercase().as_bytes())
+}
+
+/// Each device and table in which the marker is.
+fn places(bed: &Testbed, marker: &str) -> Vec<(usize, Table)> {
+    let mut places = Vec::new();
+    for (device, table) in (0..bed.devices.len()).flat_map(|device| Table::ALL.map(|table| (device, table))) {
+        bed.devices[device].cx.disk.scan(table, &[], &mut |key, row| {
+            places.extend((has(key, marker) || has(row, marker)).then_some((device, table)));
+            true
+        });
+    }
+    places.dedup();
+    places
+}
+
+#[track_caller]
+fn assert_destroyed(bed: &Testbed) {
+    assert_eq!(places(bed, TEXT), []);
+    let is_signed = |&(_, table): &(usize, Table)| CopyKind::ALL.iter().any(|kind| kind.table() == table);
+    assert_eq!(Vec::from_iter(places(bed, "Quillfeather").into_iter().filter(|it| !is_signed(it))), []);
+}
+
+fn copy_of(disk: &dyn Disk) -> Box<MemoryDisk> {
+    let mut copy = Box::new(MemoryDisk::new(disk.capacity()));
+    for table in Table::ALL {
+        disk.scan(table, &[], &mut |key, row| {
+            copy.put(table, key, row);
+            true
+        });
+    }
+    copy
+}
+
+struct Case {
+    entries: Vec<EntryId>,
+    /// These share her bundles.
+    neighbour: RecordId,
+    roster: RecordId,
+}
+
+/// A phone has written her sighting, an edit that replaces its text, and her stay, among another person's writes.
+fn case(bed: &mut Testbed) -> Case {
+    let sighting = bed.create(PHONE, json!({"name": "Zubeida Quillfeathers", "text": text(TEXT, 1)}));
+    let neighbour = bed.create(PHONE, json!({"name": "Bo Chen", "text": text("Kept", 2)}));
+    bed.edit(PHONE, sighting, json!({"set": {"name": NAME, "text": text(TEXT, 3)}}));
+    bed.edit(PHONE, neighbour, json!({"set": {"notes": text("Kept", 4)}}));
+    let fields = [("guest/1".into(), json!({"name": NAME})), ("guest/2".into(), json!({"name": "Cy Dunn"}))].into();
+    let create = Request::Create(Create { kind: Kind::Roster, about: None, fields, key: None });
+    let Reply::Written(roster) = bed.ask(PHONE, create) else { panic!("not written") };
+    let roster = roster.record;
+    bed.edit(PHONE, roster, json!({"set": {"of/1/notes": text(TEXT, 5)}}));
+    bed.edit(PHONE, roster, json!({"set": {"of/2/notes": text("Kept", 6)}}));
+    bed.edit(PHONE, roster, json!({"unset": ["guest/1"]}));
+    bed.meet(TRUCK, PHONE);
+    Case { entries: vec![sighting.into(), EntryId::of_field(roster, "guest/1")], neighbour, roster }
+}
+
+fn erase_everywhere(bed: &mut Testbed, case: &Case) {
+    let id = bed.erase(NORTH, &case.entries);
+    bed.tour();
+    bed.confirm(SOUTH, id).unwrap();
+    bed.tour();
+    bed.meet(TRUCK, PHONE);
+}
+
+#[track_caller]
+fn assert_others_are_whole(bed: &mut Testbed, device: usize, Case { neighbour, roster, .. }: &Case) {
+    for (record, field, seed) in [(neighbour, "text", 2), (neighbour, "notes", 4), (roster, "of/2/notes", 6)] {
+        let Reply::Reading(Reading::Whole(view)) = bed.ask(device, Request::Read(*record)) else {
+            panic!("{field} is not whole on device {device}")
+        };
+        assert_eq!(view.value(field), Some(&text("Kept", seed)));
+    }
+    let search = Request::Search(Search { name: "Bo Chen".into(), limit: 9, ..Search::default() });
+    assert!(matches!(bed.ask(device, search), Reply::Found(found) if found.hits.len() == 1));
+}
+
+#[test]
+fn nothing_is_destroyed_until_it_is_confirmed_and_then_only_what_is_hers() {
+    let mut bed = valley();
+    let case = case(&mut bed);
+    bed.tour();
+    let (before, id) = (places(&bed, TEXT), bed.erase(NORTH, &case.entries));
+    assert!((0..=PHONE).filter(|&device| before.iter().any(|it| it.0 == device)).count() >= 4, "{before:?}");
+    bed.tour();
+    bed.skip(Millis::hours(24 * 30));
+    assert!([NORTH, SOUTH, EAST].iter().all(|&shelter| places(&bed, TEXT).contains(&(shelter, Table::Bundles))));
+
+    bed.confirm(SOUTH, id).unwrap();
+    bed.tour();
+    bed.meet(TRUCK, PHONE);
+    assert_destroyed(&bed);
+    for device in [NORTH, SOUTH, EAST, PHONE] {
+        bed.restart(device, false);
+        bed.wait(Millis::minutes(1));
+        assert_others_are_whole(&mut bed, device, &case);
+    }
+    assert_eq!(bed.ask(PHONE, Request::Stage(case.neighbour)), Reply::Stage(Stage::Lasting));
+    assert_destroyed(&bed);
+}
+
+#[test]
+fn no_old_disk_drive_or_repair_brings_her_back_and_an_empty_shelter_still_gets_the_others() {
+    let mut bed = valley();
+    let case = case(&mut bed);
+    bed.tour();
+    let (old_disk, old_drive) = (copy_of(&*bed.devices[SOUTH].cx.disk), bed.fill_drive(SOUTH));
+    assert!(old_drive.iter().any(|piece| has(piece.bytes(), TEXT)));
+    erase_everywhere(&mut bed, &case);
+    let new_drive = bed.fill_drive(NORTH);
+    assert!(new_drive.iter().all(|piece| !has(piece.bytes(), TEXT)));
+
+    bed.wipe(EAST);
+    let rulings = Vec::from_iter(new_drive.iter().filter(|piece| piece.is_about_the_membership()).cloned());
+    for drive in [&rulings, &old_drive] {
+        assert_eq!(bed.take_drive(EAST, drive, Source::Trusted).refused, 0);
+        assert_destroyed(&bed);
+    }
+    assert_others_are_whole(&mut bed, EAST, &case);
+    bed.wipe(EAST);
+    assert_eq!(bed.take_drive(EAST, &new_drive, Source::Trusted).refused, 0);
+    assert_others_are_whole(&mut bed, EAST, &case);
+
+    bed.devices[SOUTH].cx.disk = old_disk;
+    bed.restart(SOUTH, false);
+    bed.wipe(EAST);
+    bed.repair(NORTH, |table, _| table == Table::State);
+    bed.wait(Millis::minutes(1));
+    bed.tour();
+    bed.tour();
+    assert_destroyed(&bed);
+    [NORTH, SOUTH, EAST].into_iter().for_each(|shelter| assert_others_are_whole(&mut bed, shelter, &case));
+}
+
+#[test]
+fn a_device_that_is_killed_at_any_step_of_the_sweep_finishes_it() {
+    for steps in 0..4 {
+        let mut bed = valley();
+        let case = case(&mut bed);
+        bed.tour();
+        let id = bed.erase(NORTH, &case.entries);
+        let digest = bed.devices[NORTH].membership.erasures.get(id).unwrap().dossier().digest();
+        let key = floodline_fleet::Authority::found("province", floodline_record::Timestamp(0), [255; 32]);
+        let fleet_signature = Some(crate::confirm_as_fleet(&key, &digest).0);
+        let confirm = floodline_api::Confirm { fleet_signature, ..Default::default() };
+        bed.devices[NORTH].request(Request::Erasure(floodline_api::ErasureRuling::Confirm(id, confirm)), None);
+        (0..steps).for_each(|_| _ = bed.devices[NORTH].poll().unwrap());
+        bed.restart(NORTH, false);
+        bed.wait(Millis::seconds(1));
+        assert!(places(&bed, TEXT).iter().all(|&(device, _)| device != NORTH), "after {steps} steps");
+    }
+}
+
+#[test]
+fn a_write_that_was_still_on_its_phone_is_destroyed_there_and_the_writes_after_it_arrive() {
+    let mut bed = valley();
+    let sighting = bed.create(NORTH, json!({"name": NAME}));
+    bed.edit(PHONE, sighting, json!({"set": {"text": text(TEXT, 1)}}));
+    let later = bed.create(PHONE, json!({"name": "Bo Chen", "text": text("Kept", 2)}));
+    let id = bed.erase(NORTH, &[sighting.into()]);
+    bed.confirm_with_key(NORTH, id, 255).unwrap();
+    bed.meet(TRUCK, NORTH);
+    bed.meet(TRUCK, PHONE);
+    bed.tour();
+    assert_destroyed(&bed);
+    assert_eq!(bed.read(EAST, later).unwrap().value("text"), Some(&text("Kept", 2)));
+    let mut damaged = copy_of(&*bed.devices[PHONE].cx.disk);
+    damaged.delete(Table::Outbox, &0_u64.to_be_bytes());
+    Outbox::rebuild_rows(&mut *damaged);
+    assert!(!has(&damaged.get(Table::Outbox, &0_u64.to_be_bytes()).unwrap_or_default(), TEXT));
+}
+
+#[test]
+fn a_tombstone_that_no_final_erasure_allows_is_a_forgery() {
+    let mut bed = valley();
+    let [ana, bo] = [1, 2].map(|seed| bed.create(NORTH, json!({"text": text("Kept", seed)})));
+    let mut write = Outbox::row(&*bed.devices[NORTH].cx.disk, 0).unwrap().write;
+    write.body = Some(Body::TOMBSTONE);
+    let id = bed.erase(NORTH, &[ana.into()]);
+    bed.devices[NORTH].seal_all();
+    let range = *bed.devices[NORTH].body_store.bundles.keys().next().unwrap();
+    let row = bed.devices[NORTH].cx.disk.get(Table::Bundles, &encode(&range)).unwrap();
+    let verdicts = |bed: &Testbed| {
+        let north = &bed.devices[NORTH];
+        let without = |text| {
+            let mut bundle: Bundle = decode(&row).unwrap();
+            assert!(bundle.entomb(|id| id == text));
+            BodyStore::verify(&*north.cx.disk, &north.log, &north.membership, range, &encode(&bundle)).map(drop)
+        };
+        [write.verify(&north.membership), without(ana), without(bo)]
+    };
+    assert_eq!(verdicts(&bed), [Err(Fault::Forged), Err(Fault::Forged), Err(Fault::Forged)]);
+    bed.confirm_with_key(NORTH, id, 255).unwrap();
+    assert_eq!(verdicts(&bed), [Ok(()), Ok(()), Err(Fault::Forged)]);
+}
+
+#[test]
+fn a_text_that_was_fetched_into_another_district_is_destroyed_and_its_neighbour_is_still_proved() {
+    let (home, abroad, witness, trunk) = (0, 1, 2, 3);
+    let cast = [(Shelter, Some(0)), (Shelter, Some(1)), (Truck, Some(0)), (Truck, None)];
+    let mut bed = Testbed::divided(&[cast, [0, 0, 1, 1].map(|district| (Shelter, Some(district)))].concat());
+    let [hers, other] = [(TEXT, 1), ("Kept", 2)].map(|(marker, n)| bed.create(home, json!({"text": text(marker, n)})));
+    [(witness, home), (trunk, home), (trunk, abroad)].into_iter().for_each(|(truck, town)| bed.meet(truck, town));
+    let fetch = |bed: &mut Testbed, record| {
+        bed.ask(abroad, Request::Fetch(record));
+        [abroad, home, abroad].into_iter().for_each(|town| bed.meet(trunk, town));
+    };
+    fetch(&mut bed, hers);
+    assert!(places(&bed, TEXT).contains(&(abroad, Table::Answers)));
+    let id = bed.erase(abroad, &[hers.into()]);
+    bed.confirm_with_key(abroad, id, 255).unwrap();
+    [(trunk, abroad), (trunk, home), (witness, home)].into_iter().for_each(|(truck, town)| bed.meet(truck, town));
+    assert_eq!(places(&bed, TEXT), []);
+    fetch(&mut bed, other);
+    assert_eq!(bed.read(abroad, other).unwrap().value("text"), Some(&text("Kept", 2)));
+}
+
+#[test]
+#[should_panic(expected = "her text is still stored")]
+fn known_bug_a_text_that_was_written_together_with_another_guests_is_destroyed() {
+    let mut bed = valley();
+    let roster = bed.create(NORTH, json!({"guest/1": NAME, "guest/2": "Cy Dunn"}));
+    bed.edit(NORTH, roster, json!({"set": {"of/1/notes": text(TEXT, 1), "of/2/notes": text("Kept", 2)}}));
+    let id = bed.erase(NORTH, &[EntryId::of_field(roster, "guest/1")]);
+    bed.confirm_with_key(NORTH, id, 255).unwrap();
+    let Reply::Reading(Reading::Whole(view)) = bed.ask(NORTH, Request::Read(roster)) else { panic!("not whole") };
+    assert_eq!((view.value("of/1/notes"), view.value("of/2/notes")), (None, Some(&text("Kept", 2))));
+    assert!(places(&bed, TEXT).is_empty(), "her text is still stored");
+}

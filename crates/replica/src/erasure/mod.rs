@@ -1,0 +1,16 @@
+//! Erasing a person. `clerk` makes the rulings, and `screen` keeps erased entries out of every reply and every write.
+//! Once an erasure is final, `disk` keeps them out of every row that is stored, and `sweep` stores the older rows again.
+
+mod clerk;
+#[cfg(test)]
+mod destruction_tests;
+mod disk;
+mod screen;
+mod sweep;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use self::clerk::Clerk;
+pub(crate) use self::disk::ErasingDisk;
+pub(crate) use self::screen::Screen;
+pub(crate) use self::sweep::{Holders, Sweep};
