@@ -19,6 +19,7 @@ use crate::gossip::state::{Topic, Versions};
 use crate::link::fault::Fault;
 use crate::membership::own_revocation::Proof;
 use crate::storage::rows::fingerprint;
+use crate::sync::handover::Handover;
 use crate::timers::Timer;
 use crate::version::VersionVector;
 use crate::{LinkId, Replica, headquarters};
@@ -247,7 +248,9 @@ impl Replica {
         match (bond, dialled) {
             (Bond::Camp, true) => self.attach(Some(id)),
             (Bond::Camp, false) => self.admit_member(id, holds_data, room, free_mb),
-            (Bond::Handover, _) if !self.is_read_only => self.invite_handover(id),
+            (Bond::Handover, _) if !self.is_read_only => {
+                self.send(id, Message::Handover(Handover::VersionVector(self.log.vector().clone())));
+            }
             (_, true) => {}
             (_, false) => self.open_exchange(id, shared),
         }

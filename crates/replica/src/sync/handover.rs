@@ -115,11 +115,6 @@ impl Replica {
         }
     }
 
-    /// The receiver has welcomed a giver.
-    pub(crate) fn invite_handover(&mut self, id: LinkId) {
-        self.send(id, Message::Handover(Handover::VersionVector(self.log.vector().clone())));
-    }
-
     pub(crate) fn take_handover(&mut self, id: LinkId, message: Handover) -> Result<(), Fault> {
         let receiver = self.links.peer(id).map(|peer| peer.role).ok_or(Fault::OutOfTurn)?;
         match (message, self.is_read_only) {
