@@ -34,7 +34,9 @@ Entries use the words and the file names of their time. The code now says *segme
 - [An edit to a record of which the device has no copy](edits-with-no-copy.md)
 - [Encryption at rest](encryption-at-rest.md)
 - [Streams that have ended](ended-streams.md)
+- [Ending an operation](ending-an-operation.md)
 - [Enrolling volunteers far from the coordinator](enrolment.md)
+- [Erasure](erasure.md)
 - [Passes on fast radios](fast-radios.md)
 - [Planning ferries](ferry-planning.md)
 - [Fixing in place](fixing-in-place.md)

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-940 are fixed and 48 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
+940 are fixed and 49 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -44,6 +44,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A repaired device withholds every earlier record for one lost update](repaired-device-withholds-every-record.md) (tried)
 - [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md) (tried)
 - [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
+- [A text that was written together with another guest's is not destroyed](text-shared-with-another-guest-is-not-destroyed.md)
 - [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
 - [Asks for notes from afar kept texts in their camps](texts-stay-put-in-an-untidy-province.md) (partly fixed)
 - [A title in a list of one or two columns becomes a person](title-in-a-narrow-list.md) (partly fixed)
