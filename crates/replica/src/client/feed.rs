@@ -30,7 +30,7 @@ fn checksum(fleet: &PublicKey, bytes: &[u8]) -> [u8; 8] {
 
 impl Cursor {
     pub fn at_end_of(log: &Log) -> Self {
-        Self(log.vector().clone())
+        Self { read: log.vector().clone(), erasures: None }
     }
 
     pub fn parse(text: &str, fleet: &PublicKey) -> Result<Self, Refusal> {

@@ -167,7 +167,7 @@ fn a_sighting_that_was_on_its_way_is_hidden_until_staff_say_that_it_is_somebody_
 fn a_follower_of_the_feed_is_told_once_of_an_erasure_and_of_its_undoing() {
     let (mut bed, mut cursor) = (valley(), None);
     let mut next_page = |bed: &mut Testbed| {
-        let request = Request::Changes(Follow { cursor: cursor.take(), limit: None });
+        let request = Request::Changes(Follow { cursor: cursor.take(), ..Follow::default() });
         let Reply::Changes(page) = bed.ask(NORTH, request) else { panic!("no page") };
         cursor = Some(page.cursor);
         (Vec::from_iter(page.records.iter().map(|view| view.id)), page.erased)
