@@ -22,6 +22,6 @@ We also took the bug for one of districts, until the first story failed with its
 
 **Cost.** A busy hub passes over segments sooner, and so has holes sooner. Full devices in a fleet of one district now ask to relay, and we have not measured what that adds to a pass.
 
-**What is left.** A hub whose own backlog outlasts every pass relays little until it has caught up. `truck-takes-the-same-bundles-again` sends about 6 MB of summaries through 22 passes of 750 KB.
-It failed while editions sent as much again, and [asking first](../attempts/relay-before-own-news.md) did not mend it. It has passed since [cores](../cores.md) replaced editions, so no test now shows this remainder.
+**What is left.** A hub whose own backlog outlasts every pass relays little until it has caught up. `open/truck-takes-the-same-bundles-again` sends about 6 MB of summaries through 22 passes of 750 KB.
+It failed while editions sent as much again, and [asking first](../attempts/relay-before-own-news.md) did not mend it. It passed once [cores](../cores.md) had replaced editions, though nothing had mended its cause, and is expected to fail again since [cores go first](../cores-first.md) and [deltas are coded against their link](../priming-the-coder.md). Which of those two undid it has not been traced.
 With editions, the hub in that story also handed the same 380 writes to the border truck at every pass, since its log had holes. That wasted about 630 KB a pass, and has not been measured since.
