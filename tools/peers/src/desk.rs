@@ -88,6 +88,7 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
         fields: create.set.iter().map(|(field, value)| (field.clone(), shown(value.clone()))).collect(),
         withheld: Default::default(),
         left_as: Default::default(),
+        erased: Default::default(),
         departed: Default::default(),
         created_again: Vec::new(),
         outdated: false,
