@@ -895,11 +895,12 @@ No failing test was deleted, and no existing seed was changed. Each changed timi
 
 | change | verdict | to make it good |
 | --- | --- | --- |
-| `a_changed_delta_restores_nothing_else_and_a_whole_segment_mends_the_stream` became `a_changed_delta_is_refused_or_gives_a_segment_of_its_span_to_verify` (`crates/log/src/deltas/tests.rs`) | **WEAKER.** It changes five times as many bytes, but demands only the right span. The old test demanded the very bytes or a refusal, and that the next segment then arrived. Refusing a false segment is now left to its signature | Send a changed delta to a replica. Demand that nothing false is stored, and that the next contact delivers |
-| `models_that_exceed_the_budget_are_dropped` became `a_model_that_outgrows_its_memory_starts_again` and `a_receiver_keeps_no_larger_model_than_it_has_offered` | **WEAKER.** They bound one link's model, and the old test bounded all of a device's. The code has such bounds, in `crates/replica/src/sync/deltas.rs`, with no test | Open and close more links than those bounds allow |
+| `a_changed_delta_restores_nothing_else_and_a_whole_segment_mends_the_stream` became `a_changed_delta_is_refused_or_gives_a_segment_of_its_span_to_verify` (`crates/log/src/deltas/tests.rs`) | **WEAKER.** It changes five times as many bytes, but demands only the right span. The old test demanded the very bytes or a refusal, and that the next segment then arrived. Refusing a false segment is now left to its signature | Made good by `a_changed_delta_stores_nothing_false_and_the_next_contact_delivers`. It changes four bytes in turn on a replica, and compares the stored segments |
+| `models_that_exceed_the_budget_are_dropped` became `a_model_that_outgrows_its_memory_starts_again` and `a_receiver_keeps_no_larger_model_than_it_has_offered` | **WEAKER.** They bound one link's model, and the old test bounded all of a device's. The code has such bounds, in `crates/replica/src/sync/deltas.rs` | Made good for a handheld by `the_oldest_kept_models_make_way_at_the_budget` and `a_handheld_has_models_for_only_two_links_and_its_others_still_bring_news`. Other roles use the same code with other limits |
 | The judge excuses erased records: `crates/check/src/judging/order.rs`, `ending.rs`, `holders.rs` and `carried.rs`, with `crates/check/src/recording/reduce.rs` | AS STRICT where nobody orders an erasure, and a tombstone needs a confirmation in every world. **An undo is not judged.** Once a record has been ordered erased, no search has to find it, and any device may call it erased for good | In the end, let a read say `erased` only if that device lists an erasure of it that is not undone |
 | `a_core_goes_as_a_delta_whoever_vouched_for_those_before_it` (`crates/replica/src/districts/core_tests.rs`) | **Slightly WEAKER,** with a new workload. The ratio is the same, but it is for three cores in one contact, where it was for each of three contacts. A model now belongs to a link | Nothing |
 | `the_sound_test_passes_just_the_words_that_fit_by_sound` became `the_sound_test_passes_every_word_that_fits_by_sound_and_few_others` (`crates/names/src/part.rs`) | **Slightly WEAKER.** The filter may pass a tenth of all pairs, where it had to be exact. It still may lose no word | Nothing |
+| `a_flood_of_searches_has_the_device_for_half_of_the_time_and_the_rest_are_refused` (`crates/desk/src/outside.rs`) | **Slightly WEAKER,** with a new workload. A search takes 20 ms in place of a second. The exact schedule has become a bound of half the time, with slack for four searches, and a range of answers. A new test covers a device that has other work. Neither uses the real device's measure of its busy time | Nothing in these tests. `tools/shelter-load.py` can load a real device |
 | `is_told` in `crates/lab/tests/desk/withdrawn_news.rs` first waits for the alert | **Slightly WEAKER,** in timing alone. The alert no longer has to be there as soon as the card is. It must still come, and still be there beside the card | Nothing |
 | `journal/attempts/outside-cases-encrypted.patch` | AS STRICT for the damage, which now hits its real target. **Slightly WEAKER** in two cases. `claims-verdicts-cross-and-ticks-match` sees the card's ending, but not that the search stops. `desk-pfif-update-makes-the-found-missing` no longer tries an import that is not cleared | Close the card and demand that it goes. Check the missing list before clearing too |
 
@@ -928,6 +929,8 @@ No failing test was deleted, and no existing seed was changed. Each changed timi
 | `is_home` in `crates/check/src/judging/ending.rs` and `holders.rs`, and the headquarters in `crates/lab/src/hostile/province.rs` and `world.rs` | As the twenty-sixth review says. `--erasures` likewise draws nothing when it is off |
 | `crates/lab/src/hostile/mod.rs` gives each world 900 seconds | AS STRICT. An overdue world is an error in a test, and a failure on the command line. Panics still come through |
 | `hostile_worlds_keep_every_promise` (`crates/lab/tests/lab/promises.rs`) does not demand the two new clauses | AS STRICT. `worlds_with_erasures_keep_every_promise` demands over 100 cases of each |
+| `no_name_that_agrees_is_taken_for_a_stranger_and_most_others_are` (`crates/names/src/strangers.rs`) asks a query of one word for one word in common, in place of two | AS STRICT for longer queries, with one more name. For one word it checks fewer pairs: those with nothing in common |
+| Tests that follow new signatures, in `crates/desk/src/privacy.rs`, `crates/names/src/index.rs`, `crates/replica/src/client/feed.rs`, `crates/custody/src/sheltered.rs` and `crates/cli/tests/cli` | AS STRICT |
 | `tools/audit/damage.py` and `tools/audit/devices.py` find their text with `verify --in-clear` | AS STRICT. They damage the same place, and fail if the text is not found |
 | `journal/attempts/outside-cases-revoked.patch` | AS STRICT. Each thief still offers a write that was made after the ruling, within the same 25 seconds |
 
@@ -939,6 +942,7 @@ These are single runs on an overloaded machine. The program was a release build 
 | --- | --- |
 | `tools/promise-check publisher`, seed 8101 | Every check held, over 1,706 writes, 58 kills and power cuts, a wipe and a rollback |
 | [The same check with a headquarters](attempts/headquarters-on-real-processes.md), seed 8102. Its links are cut, it loses power, and it is rolled back as a phone is wiped | Every check held, over 1,355 writes, once the judge knew of the links. Before that, it called 51 marks impossible, since it knew of no path to the holders |
+| The scene `flood` with a headquarters that survives, seed 8103: 19 devices are wiped at once | Every check held, over 1,665 writes. Of those, 31 went with their disks before they had a mark that covers such a loss |
 | Texts across a border through a headquarters that is killed, and a drive that restores it and informs a shelter with no link | It held. The first run's wipe also took the file `districts`, and that lone shelter could not find the headquarters |
 | A shelter and then the headquarters are revoked | It held. Neither got news afterwards, and nothing genuine was flagged. The first run had no control, and gave the person no age, so the kiosk gave no place |
 | An erasure, its undoing and its confirmation cross a headquarters, with kills and an old drive | It held. None of five stores had the text afterwards, and another person's text was whole |
