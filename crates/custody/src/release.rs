@@ -37,6 +37,8 @@ pub enum Reached {
     },
     /// Its log has let go of the summary, which is therefore safe. It can no longer tell who holds the text.
     BelowFloor,
+    /// Its log has let go of the summary in a divided fleet, where a core is dropped whether or not it is safe.
+    Dropped,
     Custody,
 }
 
@@ -74,7 +76,7 @@ pub fn permit<T>(copy: T, grounds: Grounds) -> Option<Release<T>> {
             others.has_shelter() && others.count() >= needed
         }
         Grounds::Reported { reached, has_text } => match reached {
-            Reached::NoLog => false,
+            Reached::NoLog | Reached::Dropped => false,
             Reached::Log { is_summary_custodied, .. } => is_summary_custodied && !has_text,
             Reached::BelowFloor => !has_text,
             Reached::Custody => true,

@@ -722,7 +722,9 @@ impl Replica {
                         self.sheltered.has_segment(&self.gossip, &self.membership, it.span),
                     )
                 };
-                let progress = crate::custody::copies::Progress::of(&*self.cx.disk, &self.log, writes, reached);
+                let is_divided = self.membership.is_divided();
+                let progress =
+                    crate::custody::copies::Progress::of(&*self.cx.disk, &self.log, is_divided, writes, reached);
                 self.send_packed(id, SyncMessage::SecondCopyProgress(progress));
             }
             SyncMessage::SecondCopyProgress(_)

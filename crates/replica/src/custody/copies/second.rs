@@ -100,7 +100,13 @@ pub(crate) struct SecondCopies {
 pub(crate) struct Progress(BTreeMap<UpdateId, Reached>);
 
 impl Progress {
-    pub fn of(disk: &dyn Disk, log: &Log, writes: Vec<UpdateId>, reached: impl Fn(BodyRange) -> Reached) -> Self {
+    pub fn of(
+        disk: &dyn Disk,
+        log: &Log,
+        is_divided: bool,
+        writes: Vec<UpdateId>,
+        reached: impl Fn(BodyRange) -> Reached,
+    ) -> Self {
         let (logged, lacking): (BTreeSet<_>, _) = writes.into_iter().partition(|&id| log.heads().has(id));
         let mut progress: BTreeMap<_, _> = lacking.into_iter().map(|id| (id, Reached::NoLog)).collect();
         for (id, lane, position) in log.positions_of(disk, &logged, |_| true) {
@@ -109,7 +115,7 @@ impl Progress {
             *furthest = reached(BodyRange { lane, span: position.into() }).max(*furthest);
         }
         for id in logged {
-            progress.entry(id).or_insert(Reached::BelowFloor);
+            progress.entry(id).or_insert(if is_divided { Reached::Dropped } else { Reached::BelowFloor });
         }
         Self(progress)
     }
@@ -121,7 +127,11 @@ impl Progress {
 
     /// The writes that the peer can no longer follow. Their writers can.
     pub fn untraced(&self) -> Vec<UpdateId> {
-        self.0.iter().filter(|(_, reached)| **reached == Reached::BelowFloor).map(|(&id, _)| id).collect()
+        self.0
+            .iter()
+            .filter(|(_, reached)| matches!(reached, Reached::BelowFloor | Reached::Dropped))
+            .map(|(&id, _)| id)
+            .collect()
     }
 }
 
@@ -245,7 +255,7 @@ impl SecondCopies {
             let has_text = size.text > 0;
             let is_needed = match reached {
                 // A write that is placed again can be followed again.
-                Reached::NoLog | Reached::BelowFloor => true,
+                Reached::NoLog | Reached::BelowFloor | Reached::Dropped => true,
                 Reached::Log { has_text: peer_has_text, .. } => has_text && !peer_has_text,
                 Reached::Custody => false,
             };
@@ -317,6 +327,15 @@ mod tests {
     }
 
     #[test]
+    fn a_summary_stays_if_a_carrier_may_have_dropped_only_its_core() {
+        let bare = sighting(false);
+        assert_eq!(outcome(&bare, false, Reached::Dropped), (false, true));
+        assert_eq!(outcome(&bare, true, Reached::Dropped), (true, true));
+        let id = bare.write.update.id;
+        assert_eq!(Progress([(id, Reached::Dropped)].into()).untraced(), [id]);
+    }
+
+    #[test]
     fn text_stays_though_its_writer_is_present_and_a_carrier_has_let_go_of_its_summary() {
         assert_eq!(outcome(&sighting(true), false, Reached::BelowFloor), (false, true));
     }
@@ -345,7 +364,7 @@ mod tests {
         let logged = bed.create(0, json!({"name": "Ana Ruiz"}));
         bed.wait(Millis::minutes(1));
         let (phone, later) = (&bed.devices[0], UpdateId { seq: logged.seq + 1, ..logged });
-        let progress = Progress::of(&*phone.cx.disk, &phone.log, vec![logged, later], |_| TEXT_IS_CARRIED);
+        let progress = Progress::of(&*phone.cx.disk, &phone.log, false, vec![logged, later], |_| TEXT_IS_CARRIED);
         assert_eq!(progress.0, [(logged, TEXT_IS_CARRIED), (later, Reached::NoLog)].into());
     }
 
