@@ -889,12 +889,13 @@ This review is model-made, by reading only.
 
 This review is model-made, by reading. It covers the changes since `a60c2cbf`, and some older ones that earlier reviews described without their paths.
 Cores are now kept, so [the twenty-fourth review](#a-twenty-fourth-review-the-attempt-to-replace-editions-with-cores) applies to the product. Its replacements were compared by name, and only their later changes were read.
-No failing test was deleted, and no existing seed was changed. Each changed timing or workload is named below.
+No failing test was deleted, though one became an expected failure again. No existing seed was changed. Each changed timing or workload is named below.
 
 ### Weaker, at least in part
 
 | change | verdict | to make it good |
 | --- | --- | --- |
+| `crates/lab/tests/stories/open/truck-takes-the-same-bundles-again.story` is an expected failure again | **WEAKER than at `c98c6faa`, and it marks a regression.** It had to pass there, with cores alone. Its author reports that it fails with the link's coder and cores first, so the test was relabelled and the program was not fixed. The file is byte for byte that of `a60c2cbf`. A shelter does not find a name in time, and [the bug](bugs/news-stops-at-a-full-phone-on-a-border.md) says why | Fix the program, and move the story back to `mended` |
 | `a_changed_delta_restores_nothing_else_and_a_whole_segment_mends_the_stream` became `a_changed_delta_is_refused_or_gives_a_segment_of_its_span_to_verify` (`crates/log/src/deltas/tests.rs`) | **WEAKER.** It changes five times as many bytes, but demands only the right span. The old test demanded the very bytes or a refusal, and that the next segment then arrived. Refusing a false segment is now left to its signature | Made good by `a_changed_delta_stores_nothing_false_and_the_next_contact_delivers`. It changes four bytes in turn on a replica, and compares the stored segments |
 | `models_that_exceed_the_budget_are_dropped` became `a_model_that_outgrows_its_memory_starts_again` and `a_receiver_keeps_no_larger_model_than_it_has_offered` | **WEAKER.** They bound one link's model, and the old test bounded all of a device's. The code has such bounds, in `crates/replica/src/sync/deltas.rs` | Made good for a handheld by `the_oldest_kept_models_make_way_at_the_budget` and `a_handheld_has_models_for_only_two_links_and_its_others_still_bring_news`. Other roles use the same code with other limits |
 | The judge excuses erased records: `crates/check/src/judging/order.rs`, `ending.rs`, `holders.rs` and `carried.rs`, with `crates/check/src/recording/reduce.rs` | AS STRICT where nobody orders an erasure, and a tombstone needs a confirmation in every world. **An undo is not judged.** Once a record has been ordered erased, no search has to find it, and any device may call it erased for good | In the end, let a read say `erased` only if that device lists an erasure of it that is not undone |
@@ -924,7 +925,7 @@ No failing test was deleted, and no existing seed was changed. Each changed timi
 | `disputed_sighting` in `crates/replica/src/districts/core_tests/flags.rs` removes the hub's word from its segment | AS STRICT. It keeps the case of two revoked vouchers, and its control shows that |
 | The model in `crates/replica/tests/cores` also makes cores at home | STRICTER. It still plays 20,000 worlds, though one more draw changes each |
 | `crates/lab/tests/stories/editions/cores-go-first-at-home.story` has a larger backlog | STRICTER. The pass is the same |
-| `crates/lab/tests/stories/mended/long-edit-never-spreads-in-one-district.story`, `truncated-phone-writes-without-its-past.story` and `truck-takes-the-same-bundles-again.story` must pass | STRICTER. Only comments changed |
+| `crates/lab/tests/stories/mended/long-edit-never-spreads-in-one-district.story` and `truncated-phone-writes-without-its-past.story` must pass | STRICTER. Only comments changed |
 | `crates/check/src/judging/ledger.rs` leaves a value that the reply lists in `spared` | AS STRICT. `check_replaced` uses the same ledger, so sparing a value that was just read still breaks `Concurrent`. The spared value must now be shown |
 | `is_home` in `crates/check/src/judging/ending.rs` and `holders.rs`, and the headquarters in `crates/lab/src/hostile/province.rs` and `world.rs` | As the twenty-sixth review says. `--erasures` likewise draws nothing when it is off |
 | `crates/lab/src/hostile/mod.rs` gives each world 900 seconds | AS STRICT. An overdue world is an error in a test, and a failure on the command line. Panics still come through |
@@ -948,4 +949,4 @@ These are single runs on an overloaded machine. The program was a release build 
 | An erasure, its undoing and its confirmation cross a headquarters, with kills and an old drive | It held. None of five stores had the text afterwards, and another person's text was whole |
 | [Two outside cases whose judge did not know of `spared`](attempts/outside-cases-unseen-text.md) | Both hold with the mended judge |
 
-Nobody checked here an upgrade from `c3f2551`, a standby, a metered link, an erasure under load or at the desk, or the other scenes of `tools/promise-check`. No Rust test was run for this review.
+Nobody checked here an upgrade from `c3f2551`, a standby, a metered link, an erasure under load or at the desk, or the other scenes of `tools/promise-check`. No Rust test was run for this review, and none of these runs was repeated after the last fixes.
