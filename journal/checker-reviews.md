@@ -950,3 +950,26 @@ These are single runs on an overloaded machine. The program was a release build 
 | [Two outside cases whose judge did not know of `spared`](attempts/outside-cases-unseen-text.md) | Both hold with the mended judge |
 
 Nobody checked here an upgrade from `c3f2551`, a standby, a metered link, an erasure under load or at the desk, or the other scenes of `tools/promise-check`. No Rust test was run for this review, and none of these runs was repeated after the last fixes.
+
+## A twenty-ninth review: the promise check after the last change of protocol
+
+This review is model-made. The programs were release builds of the code of `f5d342c7`. Each row is one run, on an overloaded machine.
+
+| what | result |
+| --- | --- |
+| `tools/promise-check flood`, seed 9101, in three districts | Every check held, over 1,448 writes, 80 kills and power cuts, and 19 wipes. Of those writes, 31 went with their disks before they had a mark that covers such a loss |
+| `tools/promise-check publisher`, seed 9102 | Every check held, over 1,395 writes, 55 kills and power cuts, a wipe and a rollback |
+| [The scene with a headquarters](attempts/headquarters-on-real-processes.md), seed 9103 | Every check held, over 1,211 writes. That patch's judge is weaker on P3 and P6 |
+| Hostile worlds: 12 with `--districts` from seed 910000, 12 with `--headquarters` too from 920000, 12 with `--erasures` as well from 940000, and 16 with `--erasures` alone from 930000 | All 52 held |
+| [Twelve erasures under load](attempts/outside-cases-erasure.md), in one district (538 writes, 36 kills) and across a headquarters (621 writes, 37 kills) | Both held. No order was forgotten, and every acknowledged write opened at both shelters. No store had an erased text as plain bytes. That proves less where texts are compressed: three of the four shelters and the headquarters showed only 2 to 8 of 10 control texts |
+| The totals of a running shelter, after an order | **Wrong.** [They still count the erased](bugs/totals-still-count-an-erased-person.md), until a restart |
+| The kiosk, the list of the missing, the totals and the messages after kills, through an order, an undo, a confirmation and a wipe. All but the list and the wipe also at a shelter of 22,006 entries | No erased person was shown, and the undo brought all back. **One answer was wrong** [for up to 2.4 seconds after each start](bugs/no-unread-messages-just-after-a-start.md): that there are no unread messages |
+
+The first run of the desk's case failed on the totals, and its polling also passed the kiosk's limit of 60 searches a minute. The totals became a case of their own, which fails. The desk's case now polls slowly, and demands the totals only after a restart.
+
+| change, by reading only | verdict |
+| --- | --- |
+| `ea39c806`, which keeps a second copy when a carrier may have dropped only its core. The programs above lack it | Sound. It can only keep a copy longer, and `a_summary_stays_if_a_carrier_may_have_dropped_only_its_core` is STRICTER. The existing test only follows a new signature. No test has a vehicle answer `Dropped`, so a wrong `is_divided` would pass. Nobody measured how much longer phones now keep copies |
+| [The outside judge that follows `spared`](attempts/outside-cases-unseen-text.md) | AS STRICT. Only a spared text is exempt, it must then be shown, and the new P29 condition includes the old one. It would not notice a device that spared a text which it had, but which no client had read. That loses nothing |
+
+Nobody checked here an upgrade, a standby, a metered link, the other scenes of `tools/promise-check`, photos or guests under erasure, or the desk's own form for erasing. No Rust test was run.
