@@ -201,6 +201,11 @@ impl Counter {
     fn take(&mut self, changes: Option<&Changes>) {
         let changes = match changes {
             Some(Changes::DeskRestored) => return,
+            // A sweep corrects only the records that are listed, and an erased one is not.
+            Some(Changes::Erasures) => {
+                let (sweep, membership_revision) = (Some(Sweep::new()), self.membership_revision);
+                return *self = Self { sweep, membership_revision, ..Self::default() };
+            }
             Some(Changes::Written(changes)) if self.changed.len() < MAX_CHANGED => changes,
             _ => return (self.changed, self.sweep, self.recount_at) = (BTreeSet::new(), Some(Sweep::new()), None),
         };

@@ -210,3 +210,13 @@ fn her_texts_leave_every_page_of_the_store_and_no_kill_repair_or_old_backup_brin
     desk.kill();
     assert_eq!(marks_in_store(&desk), 0);
 }
+
+#[test]
+fn the_totals_of_a_running_shelter_stop_counting_an_erased_person() {
+    let desk = Laptop::start();
+    let report = desk.report(&[("name", NAME), ("age", "41")]);
+    desk.report(&[("name", "Bo Chen"), ("age", "50")]);
+    until("both are counted as missing", || desk.fates() == [2, 0, 0, 0]);
+    desk.says(&["erase", &report.to_string(), "--yes"]);
+    until("only one is", || desk.fates() == [1, 0, 0, 0]);
+}
