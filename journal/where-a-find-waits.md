@@ -42,3 +42,28 @@ The whole simulation of `fork`, the lab included, took 2,350 CPU seconds for 307
 In `basin`, three quarters of the lost hours were between a foreign shelter and a foreign vehicle, where cores take about 10 bytes an update.
 
 **What follows.** Devices wait, for roads that we cannot change and for room in a pass. So the work is to make the bytes ahead of a name fewer: the coder, a core's fixed part, and notices. CPU time does not move this figure.
+
+## After fewer segments, cores first and the link's coder
+
+These are of `53852a6c`. [Cores first](cores-first.md) and [the coder](priming-the-coder.md) have each change's gain by itself.
+
+| run | p95 to find, and its limit | typical sighting: half of the shelters | 90% | the last | slowest 1% of sightings: the last | opening it: typical, and slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| `fork`, in its own district | | 28 / 27 | 46 / 45 | 49 / 48 | 115 / 92 | |
+| `fork`, everywhere | 84 / 83 | 41 / 40 | 65 / 65 | 79 / 79 | 140 / 138 | 90 / 110, 212 / 259 |
+| `fork --untidy`, seed 73 | 82 / 81 | 46 / 45 | 67 / 66 | 82 / 78 | 118 / 118 | 108 / 114, 224 / 242 |
+| `fork --linked 33` | 49 / 47 | 17 / 17 | 37 / 34 | 49 / 44 | 75 / 75 | 37 / 47, 115 / 147 |
+| `fork --draft` | 141 / 86 | 63 / 38 | 122 / 63 | 159 / 77 | 222 / 140 | 147 / 117, never / 246 |
+| `basin`, at `003887e9` | 112 / 96 | 70 / 59 | 98 / 82 | 123 / 104 | 155 / 137 | 148 / 169, 293 / 294 |
+
+| until 90% of the finds were made | `fork` | `--untidy` | `--linked 33` | `--draft` | `basin` |
+| --- | --- | --- | --- | --- | --- |
+| A vehicle was sending or receiving | 0.10% of the time | 0.15% | 0.12% | 0.14% | 0.12% |
+| Passes that were 95% full | 25% | 55% | 42% | 53% | 31% |
+| Of the wait of the first 90% of finds, the part for a later vehicle than the first | 2% | 4% | 2% | 36% | 12% |
+| The same for the last 10% of finds | 4% | 2% | 6% | 52% | 22% |
+
+Charging each device for its computing, at measured rates, moves `fork`'s lateness by under a minute. The simulator's disks are in memory, so time on disk was not measured.
+
+**What stands in the way now.** In `fork` it is the roads: 98% of the wait is for the first vehicle that could have come. `basin` and `--draft` still lose most of their hours where cores fill a pass abroad.
+`basin`'s camps each write little, so its cores are small, and each carries 128 bytes of signatures. One signature for many cores is the next thing to try. In `--draft` an update costs 28 bytes against 11, which has not been traced.

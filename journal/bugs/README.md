@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-940 are fixed and 49 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
+941 are fixed and 52 are open. A fix has been tried for 29 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -18,6 +18,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
 - [A fetch can bring a subject that is larger than its stated limit](fetch-passes-its-stated-limit.md)
 - [The fleet's password and root key cannot be changed](fleet-password-cannot-be-changed.md)
+- [A record that another district edited was never whole](foreign-edit-is-never-whole-in-a-tidy-run.md)
 - [A record from another district is proved by its writers only in part](foreign-record-is-proved-only-in-part.md)
 - [With a forger in the camp, a write can be late to reach three disks](forger-delays-a-write.md)
 - [In a full camp, a new write gets too few copies while spare ones have the room](full-camp-makes-too-few-copies.md) (partly fixed)
@@ -34,6 +35,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [News stopped at a full phone where two routes meet](news-stops-at-a-full-phone-on-a-border.md) (partly fixed)
 - [A device answers nothing while it tries again at a repair that had no room](no-answers-during-a-repair-try.md)
 - [No ruling undoes what a publisher and its witness have forged](no-ruling-undoes-a-forged-edition.md) (partly fixed)
+- [Just after a start, the desk says that it has no unread messages](no-unread-messages-just-after-a-start.md)
 - [One record that needs advice holds up all of a phone's others](one-record-that-needs-advice-holds-up-a-phone.md)
 - [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md) (tried)
 - [Phones had not left a hung hub after 45 seconds](phones-stay-with-a-hung-hub.md) (not reproduced)
@@ -48,6 +50,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
 - [Asks for notes from afar kept texts in their camps](texts-stay-put-in-an-untidy-province.md) (partly fixed)
 - [A title in a list of one or two columns becomes a person](title-in-a-narrow-list.md) (partly fixed)
+- [The totals still count an erased person](totals-still-count-an-erased-person.md) (partly fixed)
 - [An edit that a phone never showed can make a record that it just read unavailable](unshown-edit-ends-a-recent-lease.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
 - [A write stays on a truck once damage has taken its signature and the segment before it](whole-write-stays-on-a-damaged-truck.md) (partly fixed)
@@ -261,6 +264,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [One odd file on a drive used all memory, or all of the drive](drive-odd-files.md)
 - [A drone in a small fleet fills for good](drone-fills-for-good.md)
 - [A small drone that keeps meeting a lagging truck brings its camp no news](drone-that-helps-a-truck-starves-its-camp.md)
+- [A dropped core could free a write's second copy](dropped-core-frees-a-second-copy.md)
 - [Text that an earlier release imported was not screened](earlier-imports-are-not-screened.md)
 - [Another fleet's earlier roster export undid a later one](earlier-roster-export-undoes-a-later-one.md)
 - [The edit form rewrote a place that had a line break](edit-form-rewrites-an-untouched-place.md)
