@@ -958,6 +958,7 @@ This review is model-made. The programs were release builds of the code of `f5d3
 | what | result |
 | --- | --- |
 | `tools/promise-check flood`, seed 9101, in three districts | Every check held, over 1,448 writes, 80 kills and power cuts, and 19 wipes. Of those writes, 31 went with their disks before they had a mark that covers such a loss |
+| The same scene in one district, seed 9107. A copy of `world.py` left the column `district` out of the list of devices | Every check held in the end, over 1,589 writes, 89 kills and power cuts, and 19 wipes, with 34 such writes. Seven checks of P93 were still unmet after 10 simulated hours of healing, and none after 27. Nobody looked into why |
 | `tools/promise-check publisher`, seed 9102 | Every check held, over 1,395 writes, 55 kills and power cuts, a wipe and a rollback |
 | [The scene with a headquarters](attempts/headquarters-on-real-processes.md), seed 9103 | Every check held, over 1,211 writes. That patch's judge is weaker on P3 and P6 |
 | Hostile worlds: 12 with `--districts` from seed 910000, 12 with `--headquarters` too from 920000, 12 with `--erasures` as well from 940000, and 16 with `--erasures` alone from 930000 | All 52 held |
