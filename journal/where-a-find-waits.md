@@ -54,16 +54,18 @@ These are of `53852a6c`. [Cores first](cores-first.md) and [the coder](priming-t
 | `fork --untidy`, seed 73 | 82 / 81 | 46 / 45 | 67 / 66 | 82 / 78 | 118 / 118 | 108 / 114, 224 / 242 |
 | `fork --linked 33` | 49 / 47 | 17 / 17 | 37 / 34 | 49 / 44 | 75 / 75 | 37 / 47, 115 / 147 |
 | `fork --draft` | 141 / 86 | 63 / 38 | 122 / 63 | 159 / 77 | 222 / 140 | 147 / 117, never / 246 |
-| `basin`, at `003887e9` | 112 / 96 | 70 / 59 | 98 / 82 | 123 / 104 | 155 / 137 | 148 / 169, 293 / 294 |
+| `basin` | 107 / 96 | 66 / 59 | 93 / 82 | 118 / 104 | 150 / 137 | 141 / 169, 270 / 294 |
 
 | until 90% of the finds were made | `fork` | `--untidy` | `--linked 33` | `--draft` | `basin` |
 | --- | --- | --- | --- | --- | --- |
 | A vehicle was sending or receiving | 0.10% of the time | 0.15% | 0.12% | 0.14% | 0.12% |
-| Passes that were 95% full | 25% | 55% | 42% | 53% | 31% |
-| Of the wait of the first 90% of finds, the part for a later vehicle than the first | 2% | 4% | 2% | 36% | 12% |
-| The same for the last 10% of finds | 4% | 2% | 6% | 52% | 22% |
+| Passes that were 95% full | 25% | 55% | 42% | 53% | 30% |
+| Of the wait of the first 90% of finds, the part for a later vehicle than the first | 2% | 4% | 2% | 36% | 9% |
+| The same for the last 10% of finds | 4% | 2% | 6% | 52% | 17% |
 
 Charging each device for its computing, at measured rates, moves `fork`'s lateness by under a minute. The simulator's disks are in memory, so time on disk was not measured.
+
+`basin` went from 1.416 and 64 hours late to 1.165 and 37 at `003887e9`. Models that a pair keeps between contacts and a shorter framing of cores came next, with smaller changes, and it reached 1.117 and 31. Editions gave 1.099 and 27.
 
 **What stands in the way now.** In `fork` it is the roads: 98% of the wait is for the first vehicle that could have come. `basin` and `--draft` still lose most of their hours where cores fill a pass abroad.
 `basin`'s camps each write little, so its cores are small, and each carries 128 bytes of signatures. One signature for many cores is the next thing to try. In `--draft` an update costs 28 bytes against 11, which has not been traced.

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-941 are fixed and 52 are open. A fix has been tried for 29 of the open ones, which are marked "tried" or "partly fixed".
+941 are fixed and 53 are open. A fix has been tried for 29 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -57,6 +57,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A search costs more the wider the roster that it hits](wide-roster-slows-its-searches.md)
 - [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md) (partly fixed)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (partly fixed)
+- [What is written again after damage can wait for the lost write](written-again-waits-for-a-lost-write.md)
 
 ## Limits of the model
 
