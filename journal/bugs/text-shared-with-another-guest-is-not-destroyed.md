@@ -6,6 +6,13 @@ Status: open
 
 **Cause.** An update has one digest for all its long values. Nobody could check the other guest's note against the writer's signature once hers was gone, so the text is kept whole until all its guests are erased.
 
-**Fix.** None has been tried. An update could have a digest for each value, at 16 bytes each in every summary, which would not help the updates that are already signed. Or the confirming shelter could sign what is left of each such text, if it has them all.
+**Fix.** None has been built. These were weighed on paper:
+
+| option | cost |
+| --- | --- |
+| A digest for each value | It adds 12 bytes a value to summaries, which go everywhere |
+| The one digest is made from a hash of each value, so that an erased value can give way to its hash | The best so far, since summaries do not grow. But a blanked text would then match its digest, so each of about ten checks of a text must also ask whether an erasure allows each blank, or any carrier could destroy a note. Unlike a tombstone, a blanked text must still be fetched, pushed and cached, by phones that lack the summary which says whose each value is |
+| An import writes each guest's long values in an update of their own | A roster of 500 guests with notes would be 500 texts to fetch. Edits through the API would still share one |
+| The confirming shelter signs what is left of each such text | It is the only one that helps the updates that are already signed. That shelter may lack the text, and a stolen one could change the other guests' notes |
 
 **Test.** `known_bug_a_text_that_was_written_together_with_another_guests_is_destroyed` in `crates/replica/src/erasure/destruction_tests.rs` is expected to fail.

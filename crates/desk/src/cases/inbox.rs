@@ -13,7 +13,8 @@ use floodline_api::{DeviceId, EntryId, IMPORT_KEY, Kind, RecordId, RecordView};
 use floodline_node::{Change, Changes};
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::error::RecvError;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::sync::watch;
+use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::notices::{Notice, concerns};
 use super::{Case, status};
@@ -25,6 +26,8 @@ use crate::sent;
 
 /// How often a phone looks, and how soon a look that failed is made again.
 const LOOK_EVERY: Duration = Duration::from_secs(20);
+/// A page waits this long for an inbox that is not complete.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// The cases of so many entries are read together.
 const ENTRIES_A_STEP: usize = 50;
 /// The records with unread notices. A start would not find those of another district again, nor a phone its older ones.
@@ -48,13 +51,22 @@ struct Checkpoint {
     unread: Vec<RecordId>,
 }
 
-/// How many unread notices each entry has.
 #[derive(Default)]
-pub struct Inbox(Mutex<BTreeMap<EntryId, usize>>);
+pub struct Inbox {
+    /// How many unread notices each entry has.
+    unread: Mutex<BTreeMap<EntryId, usize>>,
+    /// False from a start, an erasure or a gap in the feed until the records have been read again.
+    is_complete: watch::Sender<bool>,
+}
 
 impl Inbox {
     fn unread(&self) -> MutexGuard<'_, BTreeMap<EntryId, usize>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.unread.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Whether it has every unread notice. It waits a moment for that, which is enough on a small device.
+    pub async fn is_complete(&self) -> bool {
+        timeout(LONGEST_WAIT, self.is_complete.subscribe().wait_for(|&it| it)).await.is_ok()
     }
 
     pub fn count(&self) -> usize {
@@ -120,6 +132,8 @@ struct Collector {
     unread: BTreeSet<RecordId>,
     /// Changes may have been missed.
     must_read_all: bool,
+    /// An erasure may have hidden an entry, or been undone, which no record's change tells.
+    must_read_erasures: bool,
     stored: Vec<RecordId>,
     /// Nothing has been missed but what came before the start.
     may_resume: bool,
@@ -139,6 +153,7 @@ pub async fn collect(device: Device, inbox: Arc<Inbox>) {
         changed: BTreeSet::new(),
         unread: BTreeSet::new(),
         must_read_all: true,
+        must_read_erasures: true,
         stored: Vec::new(),
         may_resume: true,
         needs_a_checkpoint: true,
@@ -173,9 +188,18 @@ impl Collector {
     /// Returns whether there is anything to read at once. `changes` is missing if the feed has skipped some.
     fn take(&mut self, changes: Option<&Changes>) -> bool {
         self.needs_a_checkpoint = true;
-        let Some(Changes::Written(changes)) = changes else {
-            (self.must_read_all, self.may_resume, self.cursor) = (true, false, None);
-            return false;
+        let changes = match changes {
+            Some(Changes::Written(changes)) => changes,
+            Some(Changes::Erasures) => {
+                self.inbox.is_complete.send_replace(false);
+                self.must_read_erasures = true;
+                return true;
+            }
+            Some(Changes::DeskRestored | Changes::Missed) | None => {
+                self.inbox.is_complete.send_replace(false);
+                (self.must_read_all, self.may_resume, self.cursor) = (true, false, None);
+                return false;
+            }
         };
         let is_only_imported = |change: &&Change| {
             change.created().is_some()
@@ -232,6 +256,8 @@ impl Collector {
         self.stored = device.rows(|rows| Ok(rows.get(ROW).unwrap_or_default())).await?;
         self.unread.extend(&self.stored);
         self.changed.extend(self.inbox.entries());
+        // The notices that were known before need not wait for the rest.
+        self.review_changed(device).await?;
         let must_scan = device.is_shelter() && !self.resume(device).await?;
         for kind in [Kind::Person, Kind::Sighting, Kind::Roster].into_iter().filter(|_| must_scan) {
             let mut records = device.every(kind);
@@ -243,15 +269,7 @@ impl Collector {
         Ok(())
     }
 
-    async fn look(&mut self, is_routine: bool) -> Outcome<()> {
-        let device = &self.device.new_session();
-        if is_routine && self.must_read_all {
-            self.read_all(device).await?;
-        }
-        if is_routine && !device.is_shelter() {
-            self.unread.extend(sent::recent(device).await?.iter().map(|sent| sent.entry.record));
-            self.changed.extend(self.inbox.entries());
-        }
+    async fn review_changed(&mut self, device: &Device) -> Outcome<()> {
         while let Some(&record) = self.unread.first() {
             self.changed.extend(device.read(record).await?.iter().flat_map(entries_in_cases));
             self.unread.remove(&record);
@@ -261,6 +279,29 @@ impl Collector {
             self.inbox.review(device, &mut Graph::new(device.now()), batch.clone()).await?;
             batch.iter().for_each(|entry| _ = self.changed.remove(entry));
         }
+        Ok(())
+    }
+
+    async fn look(&mut self, is_routine: bool) -> Outcome<()> {
+        let device = &self.device.new_session();
+        if is_routine && self.must_read_all {
+            self.read_all(device).await?;
+        }
+        if (is_routine || self.must_read_erasures) && !device.is_shelter() {
+            self.unread.extend(sent::recent(device).await?.iter().map(|sent| sent.entry.record));
+            self.changed.extend(self.inbox.entries());
+        }
+        if self.must_read_erasures {
+            // A phone reads only what was lately written at its desk, as above.
+            for erasure in device.erasures().await?.iter().filter(|_| device.is_shelter()) {
+                let stragglers = erasure.stragglers.iter().map(|it| it.entry.record);
+                self.unread.extend(erasure.entries.iter().map(|it| it.entry.record).chain(stragglers));
+            }
+            self.changed.extend(self.inbox.entries());
+            self.must_read_erasures = false;
+        }
+        self.review_changed(device).await?;
+        self.inbox.is_complete.send_replace(!self.must_read_all);
         let mut records = Vec::from_iter(self.inbox.entries().into_iter().map(|entry| entry.record));
         records.dedup();
         if records != self.stored && !self.must_read_all {

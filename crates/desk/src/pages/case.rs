@@ -201,7 +201,7 @@ pub async fn history_page(Extension(visit): Visitor, Path(id): Path<EntryId>) ->
 
 pub async fn inbox(Extension(visit): Visitor) -> Outcome<Markup> {
     let (device, now, inbox) = (&visit.device, visit.device.now(), &visit.desk.inbox);
-    let mut graph = Graph::new(now);
+    let (mut graph, is_complete) = (Graph::new(now), inbox.is_complete().await);
     let mut notices =
         inbox.review(device, &mut graph, inbox.entries().into_iter().take(ENTRIES_SHOWN).collect()).await?;
     notices.sort_by_key(|notice| (notice.entry.clone(), notice.from.at, notice.from.by));
@@ -211,7 +211,8 @@ pub async fn inbox(Extension(visit): Visitor) -> Outcome<Markup> {
         h1 { (say!("case.inbox")) }
         p.lead { (say!("case.inbox_lead")) }
         div #notices data-live {
-            @if notices.is_empty() { p.empty { (say!("case.none")) } }
+            @if !is_complete { p.notice.warning { (icon("warning")) (say!("case.reading")) } }
+            @else if notices.is_empty() { p.empty { (say!("case.none")) } }
             @for of_one in notices.chunk_by(|one, next| one.entry == next.entry) {
                 article.card.watch.alert {
                     @if let Some(entry) = graph.shown(&of_one[0].entry) {

@@ -201,13 +201,15 @@ impl Counter {
     fn take(&mut self, changes: Option<&Changes>) {
         let changes = match changes {
             Some(Changes::DeskRestored) => return,
-            // A sweep corrects only the records that are listed, and an erased one is not.
-            Some(Changes::Erasures) => {
+            // A sweep corrects only the records that are listed, and an erased one is not. What was missed may be an erasure.
+            Some(Changes::Erasures | Changes::Missed) | None => {
                 let (sweep, membership_revision) = (Some(Sweep::new()), self.membership_revision);
                 return *self = Self { sweep, membership_revision, ..Self::default() };
             }
             Some(Changes::Written(changes)) if self.changed.len() < MAX_CHANGED => changes,
-            _ => return (self.changed, self.sweep, self.recount_at) = (BTreeSet::new(), Some(Sweep::new()), None),
+            Some(Changes::Written(_)) => {
+                return (self.changed, self.sweep, self.recount_at) = (BTreeSet::new(), Some(Sweep::new()), None);
+            }
         };
         for change in changes.iter() {
             let record = change.record();
@@ -278,5 +280,21 @@ impl Counter {
         };
         self.reports.corrections.apply(&mut sums, |guest| self.holdings.is_repeated(guest));
         sums
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_stays_counted_after_an_erasure_or_a_gap_in_the_feed_that_may_hide_one() {
+        for changes in [Some(Changes::Erasures), Some(Changes::Missed), None] {
+            let mut counter = Counter { recount_at: Some(Instant::now()), ..Counter::default() };
+            counter.reports.add(RecordId::default());
+            counter.take(changes.as_ref());
+            assert_eq!(counter.reports.len(), 0, "{changes:?}");
+            assert!(counter.sweep.is_some() && counter.sums().is_counting);
+        }
     }
 }

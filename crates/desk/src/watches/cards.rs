@@ -169,13 +169,13 @@ impl Cards {
         }
     }
 
-    /// Whether the reports have been read since the device started.
+    /// Whether the reports have been read since the device started, and since its feed last skipped changes.
     pub fn is_complete(&self) -> bool {
         self.state().is_complete
     }
 
-    pub(super) fn set_complete(&self) {
-        self.state().is_complete = true;
+    pub(super) fn set_complete(&self, is_complete: bool) {
+        self.state().is_complete = is_complete;
     }
 
     /// Has a search run next, if there is one with this id.

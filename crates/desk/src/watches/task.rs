@@ -145,7 +145,10 @@ impl Task {
             {
                 self.changes.extend(changes.iter().cloned());
             }
-            _ => (self.must_read_all, self.changes, self.unmatched) = (true, VecDeque::new(), VecDeque::new()),
+            _ => {
+                self.cards.set_complete(false);
+                (self.must_read_all, self.changes, self.unmatched) = (true, VecDeque::new(), VecDeque::new());
+            }
         }
     }
 
@@ -316,7 +319,7 @@ impl Task {
         }
         unlisted.iter().for_each(|id| schedule.queue(id, Urgency::Restarted));
         cards.describe_all(described);
-        cards.set_complete();
+        cards.set_complete(true);
         Ok(())
     }
 }

@@ -16,7 +16,8 @@ fn a_message_stays_unread_where_the_person_is_when_the_camp_that_logged_them_rea
     let read_at = |laptop: &Laptop| {
         until("the message is announced", || laptop.page("/messages").text().contains("Keep her there"));
         laptop.page("/messages").send("/read", &[]);
-        assert!(laptop.page("/messages").text().contains("no unread messages"));
+        assert!(!laptop.page("/messages").text().contains("Keep her there"));
+        laptop.comes_to_say("/messages", "no unread messages");
     };
     north.exchange_with(&east);
     read_at(&east);

@@ -220,3 +220,20 @@ fn the_totals_of_a_running_shelter_stop_counting_an_erased_person() {
     desk.says(&["erase", &report.to_string(), "--yes"]);
     until("only one is", || desk.fates() == [1, 0, 0, 0]);
 }
+
+#[test]
+fn an_unread_message_is_back_as_soon_as_its_persons_erasure_is_undone() {
+    let (north, mut south) = Laptop::two_camps();
+    let sighting = north.create(Kind::Sighting, json!({"name": NAME, "place": "Gym", "camp": "south"}));
+    north.record(sighting).send("/message", &[("message", "Keep her there")]);
+    south.exchange_with(&north);
+    until("the message is announced", || south.page("/messages").text().contains("Keep her there"));
+    let erasure = json_of(&south, &["erase", &sighting.to_string(), "--yes"]);
+    until("it is hidden", || south.page("/messages").text().contains("no unread messages"));
+    south.says(&["erasures", "undo", erasure["id"].as_str().unwrap(), "--yes"]);
+    until("it is back", || {
+        let page = south.page("/messages").text();
+        assert!(!page.contains("no unread messages"), "{page}");
+        page.contains("Keep her there")
+    });
+}

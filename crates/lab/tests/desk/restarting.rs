@@ -42,3 +42,21 @@ fn a_large_shelter_announces_what_came_after_its_checkpoint_and_shows_its_last_t
     until("the message is announced", || south.page("/messages").text().contains("Keep her there"));
     until("the totals are counted again", || !south.page("/overview/totals").text().contains("restarted"));
 }
+
+#[test]
+fn a_shelter_that_has_just_started_never_says_that_it_has_no_unread_messages_when_it_has_one() {
+    let (north, mut south) = Laptop::two_camps();
+    // Reading these through takes longer than the first page does.
+    for hall in 0..20 {
+        let guests = (0..400).map(|bed| (format!("guest/{bed}"), json!({"name": format!("Guest {hall} {bed}")})));
+        south.create(Kind::Roster, guests.collect());
+    }
+    let sighting = north.create(Kind::Sighting, json!({"name": "Ana Ruiz", "place": "Gym", "camp": "south"}));
+    north.record(sighting).send("/message", &[("message", "Keep her there")]);
+    south.take_unseen_by_the_desk(&north);
+    until("the message is announced", || {
+        let page = south.page("/messages").text();
+        assert!(!page.contains("no unread messages"), "{page}");
+        page.contains("Keep her there")
+    });
+}

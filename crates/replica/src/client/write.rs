@@ -203,7 +203,7 @@ impl Replica {
         rests_on.into_iter().for_each(|record| self.cache.renew_lease(&mut self.cx, record));
         self.cache.return_overdue_leases(self.budget(), &mut self.cx, self.room, &mut self.links);
         let long_past = if self.history.seen().is_long() { encode(self.history.seen()).len() } else { 0 };
-        let owed = self.withholding().past_for_a_write(&self.gossip);
+        let owed = self.withholding().past_for_a_write(&self.gossip, &update);
         let long_past = long_past + if owed == Seen::default() { 0 } else { encode(&owed).len() };
         let record = update.record();
         // A hub's copy of a record that it has never heard of is exact, and is still no more than this device's edits.

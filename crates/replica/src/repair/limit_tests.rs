@@ -1,5 +1,6 @@
 //! What a device forgets with its disk. Where a test is expected to fail, only a session token protects a client.
 
+use floodline_api::{Reply, Request};
 use floodline_disk::{Disk, MemoryDisk, Table};
 use floodline_fleet::Role::{self, Handheld, Shelter, Truck};
 use floodline_record::RecordId;
@@ -117,6 +118,36 @@ fn a_repaired_phones_write_depends_on_its_own_lost_write_that_its_hub_had_placed
     bed.meet(LAPTOP, BEHIND);
     bed.meet(PHONE, BEHIND);
     assert!(bed.read(BEHIND, sighting).is_some(), "it is still held back");
+}
+
+#[test]
+fn what_a_phone_writes_again_is_shown_without_its_lost_write_and_its_later_writes_are_not() {
+    const PHONE: usize = 3;
+    let mut bed = Testbed::new(&[Shelter, Shelter, Shelter, Handheld]);
+    let rice = bed.create(PHONE, json!({ "quantity": 100 }));
+    [LAPTOP, BEHIND].into_iter().for_each(|device| bed.meet(PHONE, device));
+    let lost = bed.create(PHONE, json!({ "name": "Thought Lost" }));
+    bed.meet(PHONE, LAPTOP);
+    let row = bed.devices[PHONE].cx.disk.keys(Table::Outbox, &[]).pop().unwrap();
+    bed.edit(PHONE, rice, json!({ "add": { "quantity": -30 } }));
+    bed.repair(PHONE, |table, key| {
+        matches!(table, Table::Parity | Table::Segments | Table::Loose) || (table == Table::Outbox && key == row)
+    });
+    bed.meet(PHONE, BEHIND);
+    let Reply::Stranded(stranded) = bed.ask(PHONE, Request::Stranded { from: 0 }) else { panic!("no list") };
+    let [hand_out] = <[_; 1]>::try_from(stranded.writes).unwrap();
+    bed.ask(PHONE, hand_out.into_request(&Default::default()));
+    let later = bed.create(PHONE, json!({ "name": "Bo Chen" }));
+    bed.meet(PHONE, BEHIND);
+    let quantity = |bed: &mut Testbed| bed.read(BEHIND, rice).unwrap().value("quantity").cloned();
+    assert!(!bed.devices[BEHIND].log.heads().has(lost));
+    assert_eq!(quantity(&mut bed), Some(json!(70)), "the amount waits for the lost write");
+    assert!(bed.read(BEHIND, later).is_none(), "an ordinary write is shown before the lost one");
+
+    bed.meet(LAPTOP, BEHIND);
+    bed.meet(PHONE, BEHIND);
+    assert!(bed.read(BEHIND, lost).is_some() && bed.read(BEHIND, later).is_some());
+    assert_eq!(quantity(&mut bed), Some(json!(70)), "the amount counts twice");
 }
 
 #[test]

@@ -190,12 +190,17 @@ impl RepairWait {
 
     /// What a new write must depend on, since the view no longer implies it. That is all of the awaited past but what may
     /// have been on this disk alone, for which the write would wait in vain.
-    pub(super) fn past_for_a_write(&self, disk: &dyn Disk, others: Others, view: View) -> Seen {
+    ///
+    /// A write that stands in for a stranded one leaves out the device's other lost writes too. Its original already
+    /// waits for those, and a person has asked for it to be shown without them.
+    pub(super) fn past_for_a_write(&self, disk: &dyn Disk, others: Others, view: View, is_stand_in: bool) -> Seen {
         let Some(past) = self.past().filter(|_| self.is_behind(view)) else { return Seen::default() };
         let mut updates = past.updates.clone();
         updates.retain(|writer, _| writer.device != others.me);
         updates.merge(&Settled::lasts(disk));
-        self.held_elsewhere.writes(others.membership).for_each(|write| updates.add(write));
+        if !is_stand_in {
+            self.held_elsewhere.writes(others.membership).for_each(|write| updates.add(write));
+        }
         let mut owed = Seen { base: self.remembered.on_other_disks(&past.base, others), updates };
         owed.base.merge(&self.remembered.positions);
         if self.depended_on.covers(&owed) { Seen::default() } else { owed }

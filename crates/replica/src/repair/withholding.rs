@@ -3,7 +3,7 @@
 use floodline_api::{Found, Refusal, Request};
 use floodline_disk::Disk;
 use floodline_fleet::Role;
-use floodline_record::{Draft, RecordId, original_in};
+use floodline_record::{Draft, RecordId, Update, original_in};
 
 use super::catch_up::CampLogs;
 use super::remembered::Others;
@@ -82,9 +82,11 @@ impl Withholding<'_> {
     }
 
     /// What a new write must depend on besides all that the device has shown since the wait began.
-    pub fn past_for_a_write(&self, gossip: &GossipState) -> Seen {
+    pub fn past_for_a_write(&self, gossip: &GossipState, write: &Update) -> Seen {
         let others = Others { me: self.local.me.device, gossip, membership: self.stranded.membership };
-        self.repair_wait.past_for_a_write(self.local.disk, others, self.view())
+        let mut originals = write.changes.iter().filter_map(|change| original_in(&change.field));
+        let is_stand_in = originals.any(|original| original.writer.device == others.me);
+        self.repair_wait.past_for_a_write(self.local.disk, others, self.view(), is_stand_in)
     }
 
     fn view(&self) -> View<'_> {
