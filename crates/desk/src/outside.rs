@@ -1,7 +1,7 @@
 //! The shelter's side of searches from the web: the kiosk's own search, given as JSON, at low priority.
 //!
-//! A search begins only while the replica's thread has lately been idle for half of the time. So searches give way to
-//! writes, links and staff, and never take more than half of that thread.
+//! Its requests go to the replica in the background, where they give way to writes, links and staff. The rest of its
+//! work is on other threads, and leaves the replica a core.
 
 use std::time::Duration;
 
@@ -24,9 +24,7 @@ pub const PUBLIC_SEARCH: &str = "/public/search";
 /// Far more than any name needs.
 pub(crate) const MAX_NAME_CHARS: usize = 120;
 /// A shelter works on two pages for each of up to 8 cores, and staff must find some of those places free.
-const AT_ONCE: usize = 8;
-/// The longest pause between two searches. A device that is busy with other work still answers a few.
-const MAX_REST: Duration = Duration::from_millis(500);
+const AT_ONCE: usize = 7;
 const MAX_WAITING: usize = 256;
 /// A search that has waited this long for its turn is refused.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -101,22 +99,18 @@ struct Waiting<T> {
 type Queue = mpsc::Sender<Waiting<Option<PublicAnswer>>>;
 
 /// These routes are not behind the desk's guard, which would hand out a session that changes with what was looked at.
-pub(crate) fn routes(device: Device) -> Router {
+pub(crate) fn routes(mut device: Device) -> Router {
     let ((queue, waiting), handle) = (mpsc::channel(MAX_WAITING), device.handle.clone());
-    let (watched, cores) = (handle.clone(), std::thread::available_parallelism().map_or(1, usize::from));
-    handle.spawn_vital(run_when_idle(
-        waiting,
-        cores.min(AT_ONCE),
-        move || watched.busy_for(),
-        move |name| {
-            let device = device.new_session();
-            // The reason for a failure is for staff.
-            async move {
-                let found = device.handle.in_turn(kiosk_search(&device, &name, device.now())).await;
-                found.ok()?.ok().map(PublicAnswer::from)
-            }
-        },
-    ));
+    let spare_cores = std::thread::available_parallelism().map_or(0, |cores| cores.get() - 1);
+    device.handle = handle.in_background();
+    handle.spawn_vital(run_in_order(waiting, spare_cores.clamp(1, AT_ONCE), move |name| {
+        let device = device.new_session();
+        // The reason for a failure is for staff.
+        async move {
+            let found = device.handle.in_turn(kiosk_search(&device, &name, device.now())).await;
+            found.ok()?.ok().map(PublicAnswer::from)
+        }
+    }));
     Router::new()
         .route(PUBLIC_SEARCH, post(search))
         .route_layer(from_fn_with_state(handle.access().clone(), floodline_node::require_token))
@@ -124,29 +118,20 @@ pub(crate) fn routes(device: Device) -> Router {
         .with_state(queue)
 }
 
-async fn run_when_idle<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+async fn run_in_order<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
     mut waiting: mpsc::Receiver<Waiting<T>>,
     at_once: usize,
-    busy_for: impl Fn() -> Duration,
     search: impl Fn(String) -> F,
 ) {
-    let (mut running, mut last) = (JoinSet::new(), (Instant::now(), busy_for()));
-    // How much longer the thread has lately worked than it has rested.
-    let mut owed = Duration::ZERO;
+    let mut running = JoinSet::new();
     while let Some(Waiting { name, since, answer }) = waiting.recv().await {
         while running.len() >= at_once {
             running.join_next().await;
         }
-        if since.elapsed() >= PATIENCE {
-            continue;
+        if since.elapsed() < PATIENCE {
+            let found = search(name);
+            running.spawn(async move { _ = answer.send(found.await) });
         }
-        let (then, was_busy_for) = std::mem::replace(&mut last, (Instant::now(), busy_for()));
-        owed = (owed + 2 * (last.1 - was_busy_for)).saturating_sub(last.0 - then).min(MAX_REST);
-        if !owed.is_zero() {
-            tokio::time::sleep(owed).await;
-        }
-        let found = search(name);
-        running.spawn(async move { _ = answer.send(found.await) });
     }
     while running.join_next().await.is_some() {}
 }
@@ -177,48 +162,19 @@ async fn search(State(queue): State<Queue>, body: axum::body::Bytes) -> Response
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{Arc, Mutex};
-
     use super::*;
 
-    /// How many of a flood of searches are answered, how long the device has worked, and when the last ends. Each takes
-    /// 20 ms of a device that does one thing at a time, and that may have other work.
-    async fn flood(has_other_work: bool) -> (usize, Duration, Duration) {
-        let ((queue, waiting), start) = (mpsc::channel(MAX_WAITING), Instant::now());
+    #[tokio::test(start_paused = true)]
+    async fn of_a_flood_of_searches_a_few_run_at_once_and_those_that_wait_too_long_are_refused() {
+        let ((queue, waiting), start, each) = (mpsc::channel(MAX_WAITING), Instant::now(), Duration::from_millis(100));
         let ask = |_| {
             let (answer, answered) = oneshot::channel();
             let _ = queue.try_send(Waiting { name: String::new(), since: start, answer });
             answered
         };
         let asked = Vec::from_iter((0..1000).map(ask));
-        let (device, worked) = (Arc::new(tokio::sync::Mutex::new(())), Arc::new(Mutex::new(Duration::ZERO)));
-        let watched = worked.clone();
-        let busy_for = move || if has_other_work { start.elapsed() } else { *watched.lock().unwrap() };
-        tokio::spawn(run_when_idle(waiting, 4, busy_for, move |_| {
-            let (device, worked) = (device.clone(), worked.clone());
-            async move {
-                let _turn = device.lock().await;
-                tokio::time::sleep(Duration::from_millis(20)).await;
-                *worked.lock().unwrap() += Duration::from_millis(20);
-                (*worked.lock().unwrap(), start.elapsed())
-            }
-        }));
-        let ended = Vec::from_iter(futures_util::future::join_all(asked).await.into_iter().flatten());
-        let (worked, elapsed) = ended.iter().copied().max().unwrap();
-        (ended.len(), worked, elapsed)
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_flood_of_searches_has_the_device_for_half_of_the_time_and_the_rest_are_refused() {
-        let (answered, worked, elapsed) = flood(false).await;
-        // Those that are under way when the flood ends have yet to be rested for.
-        assert!(2 * worked <= elapsed + 2 * 4 * Duration::from_millis(20), "{worked:?} of {elapsed:?}");
-        assert!((70..85).contains(&answered) && elapsed < PATIENCE + MAX_REST, "{answered} in {elapsed:?}");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn searches_give_way_to_other_work_and_are_not_starved_by_it() {
-        let (answered, ..) = flood(true).await;
-        assert!((5..20).contains(&answered), "{answered}");
+        tokio::spawn(run_in_order(waiting, 4, move |_| tokio::time::sleep(each)));
+        let answered = futures_util::future::join_all(asked).await.into_iter().flatten().count();
+        assert_eq!((answered, start.elapsed()), (4 * 30, PATIENCE));
     }
 }

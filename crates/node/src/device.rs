@@ -1,8 +1,6 @@
 //! The thread that owns the replica.
 
 use std::collections::HashMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use floodline_api::{Request, Session};
@@ -11,6 +9,7 @@ use floodline_replica::{Action, Options, Replica, Ticket};
 use floodline_store::{IntactRows, OpenError, OpenFiles, Store};
 use tokio::sync::{broadcast, mpsc};
 
+use crate::background::Background;
 use crate::group_commit::GroupCommit;
 use crate::handle::{AfterSync, Answer, Errand};
 use crate::last_heard::LastHeard;
@@ -36,7 +35,6 @@ pub struct Device {
     pub options: Options,
     pub surroundings: Box<dyn Surroundings>,
     pub bell: Bell,
-    pub busy_micros: Arc<AtomicU64>,
     pub time: crate::time::SharedTime,
     pub errands: mpsc::Receiver<Errand>,
     pub events: broadcast::Sender<Event>,
@@ -79,9 +77,10 @@ struct Clients {
     requests: HashMap<Ticket, Client>,
     work: Vec<AfterSync>,
     turns: Turns<(Option<Session>, Client)>,
+    background: Background<(Request, (Option<Session>, Client))>,
 }
 
-fn only_reads(request: &Request) -> bool {
+pub(crate) fn only_reads(request: &Request) -> bool {
     use Request::*;
     match request {
         Read(_) | Fetch(_) | Search(_) | List(_) | Links(_) | Marks { .. } => true,
@@ -236,17 +235,34 @@ impl Device {
             (self.open_replica(Box::new(commits.over(store, self.surroundings.pulse())), false)?, Clients::default());
         std::mem::take(unsaved).lower_flag(&self.folder.path, &mut replica).map_err(failure_of)?;
         loop {
-            let began = Instant::now();
-            let turned = self.turn(&mut replica, &mut clients, &commits);
-            self.busy_micros.fetch_add(began.elapsed().as_micros() as u64, Ordering::Relaxed);
+            let turned = self.turn(&mut replica, &mut clients, &commits).and_then(|()| match self.is_stopping {
+                true => Ok(()),
+                false => self.rest(&mut replica, &mut clients, &commits),
+            });
             if let Err(failure) = turned {
                 self.dismiss(clients, &failure);
                 return Err(failure);
             } else if self.is_stopping {
                 return Ok(());
             }
-            self.bell.wait(self.surroundings.patience(replica.next_wake()).into_iter().chain(commits.due_in()).min());
         }
+    }
+
+    /// Between two turns, serves one background request if it may, and otherwise sleeps until there is work.
+    fn rest(&mut self, replica: &mut Replica, clients: &mut Clients, commits: &GroupCommit) -> Result<(), DiskError> {
+        let patience = self.surroundings.patience(replica.next_wake()).into_iter().chain(commits.due_in()).min();
+        let (began, is_busy) = (Instant::now(), self.bell.has_rung() || patience == Some(Duration::ZERO));
+        let Some((request, (session, client))) = clients.background.take(began, is_busy) else {
+            self.bell.wait(patience);
+            return Ok(());
+        };
+        // The links have no part in this turn, so its whole length is the request's cost.
+        self.surroundings.gives_way();
+        clients.ask(replica, request, session, client);
+        self.answer(replica, clients, commits)?;
+        clients.background.note_served(began, began.elapsed());
+        self.bell.wait(Some(Duration::ZERO));
+        Ok(())
     }
 
     /// Answers reads from a full disk, and hands its data over, for at least `least` and until the drive has some room.
@@ -308,6 +324,9 @@ impl Device {
                 {
                     clients.ask(replica, *request, session, Client { answer, call, read: None });
                 }
+                Some(Errand::Background(request, session, answer)) => {
+                    clients.ask(replica, *request, session, Client { answer, call: None, read: None });
+                }
                 Some(Errand::Work(work)) => match unsaved.refuse_during(|| work(Ok(replica))) {
                     (tell, refused) if refused.is_empty() => clients.work.extend(tell),
                     (tell, refused) => {
@@ -332,7 +351,7 @@ impl Device {
         // A commit that failed may still have reached the file, and a repair may change any record.
         let _ = self.changes.send(Changes::Missed);
         let _ = self.events.send(Event::News);
-        let put_off = clients.turns.take(true).into_iter();
+        let put_off = clients.turns.take(true).into_iter().chain(clients.background.take_all());
         let put_off = put_off.map(|(request, (session, client))| Client { read: Some((request, session)), ..client });
         for Client { answer, call, read } in clients.requests.into_values().chain(put_off) {
             match read.filter(|_| matches!(failure, DiskError::Full | DiskError::Damaged(_))) {
@@ -369,6 +388,9 @@ impl Device {
                         false => clients.ask(replica, *request, session, client),
                     }
                 }
+                Errand::Background(request, session, answer) => {
+                    clients.background.push((*request, (session, Client { answer, call: None, read: None })));
+                }
                 Errand::TurnedAway(call) => {
                     calls_due = calls_due.saturating_sub(1);
                     self.surroundings.answered(call);
@@ -385,6 +407,11 @@ impl Device {
         }
 
         self.last_heard.save(&mut DeskRows(replica.disk()), crate::wall_clock(), self.is_stopping);
+        self.answer(replica, clients, commits)
+    }
+
+    /// Has the replica act on what it has been given, and passes on what it says.
+    fn answer(&mut self, replica: &mut Replica, clients: &mut Clients, commits: &GroupCommit) -> Result<(), DiskError> {
         let actions = if self.surroundings.ignores_events() {
             let mut actions = commits.putting_off(|| replica.poll())?;
             actions.retain(|action| self.has_an_audience(action));
@@ -435,7 +462,9 @@ impl Device {
 
     fn refuse(&mut self, errand: Errand, failure: &DiskError) {
         match errand {
-            Errand::Request(_, _, answer, _) => drop(answer.send(Err(failure.clone().into()))),
+            Errand::Request(_, _, answer, _) | Errand::Background(_, _, answer) => {
+                drop(answer.send(Err(failure.clone().into())));
+            }
             Errand::TurnedAway(_) => {}
             Errand::Work(work) => drop(work(Err(failure.clone().into()))),
             Errand::Stop => self.is_stopping = true,

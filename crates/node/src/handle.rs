@@ -1,7 +1,6 @@
 //! How code in the same process asks things of a running device.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use floodline_api::{Reply, Request, Response, Session, Stage, TimeEstimate, UpdateId};
@@ -45,6 +44,8 @@ pub(crate) type Work = Box<dyn FnOnce(Result<&mut Replica, Unavailable>) -> Opti
 pub(crate) enum Errand {
     /// With its number, if it is one of the lab's calls.
     Request(Box<Request>, Option<Session>, Answer<Response>, Option<u64>),
+    /// A read that gives way to all other work.
+    Background(Box<Request>, Option<Session>, Answer<Response>),
     /// One of the lab's calls was refused before it could become a request.
     TurnedAway(u64),
     Work(Work),
@@ -69,7 +70,7 @@ pub struct Handle {
     pub(crate) search_ahead: SearchAhead,
     /// One permit for each core that searches may use.
     pub(crate) cores: Arc<Semaphore>,
-    pub(crate) busy_micros: Arc<AtomicU64>,
+    pub(crate) is_background: bool,
     pub(crate) admission: Option<Arc<Admission>>,
 }
 
@@ -95,7 +96,11 @@ impl Handle {
             self.runtime.spawn_blocking(work).await.map_err(|_| Unavailable::Stopped)?;
         }
         let (answer, answered) = oneshot::channel();
-        self.send(Errand::Request(Box::new(request), session, answer, number)).await?;
+        let errand = match self.is_background && number.is_none() && crate::device::only_reads(&request) {
+            true => Errand::Background(Box::new(request), session, answer),
+            false => Errand::Request(Box::new(request), session, answer, number),
+        };
+        self.send(errand).await?;
         let mut response = answered.await.unwrap_or(Err(Unavailable::Stopped))?;
         match &mut response.result {
             Ok(Reply::Status(status)) => {
@@ -124,9 +129,10 @@ impl Handle {
         }
     }
 
-    /// How long the replica's thread has worked since the start, for anybody. Work that can wait may give way by it.
-    pub fn busy_for(&self) -> Duration {
-        Duration::from_micros(self.busy_micros.load(Ordering::Relaxed))
+    /// A handle whose reads give way to links, writes and all other clients. They have the replica's thread whenever it
+    /// is idle, and a twentieth of its time otherwise.
+    pub fn in_background(&self) -> Self {
+        Self { is_background: true, ..self.clone() }
     }
 
     /// A subscriber that falls behind is told that it has lagged, which it should take as [`Event::News`].

@@ -6,6 +6,7 @@
 //! [`Handle`], as the HTTP API does, and other devices reach it through its [`Surroundings`].
 
 mod admission;
+mod background;
 mod changes;
 mod config;
 mod desk_backup;

@@ -175,7 +175,7 @@ impl Setup {
             runtime: sockets.runtime().handle().clone(),
             search_ahead: self.options.search_ahead.clone(),
             cores: Arc::new(Semaphore::new(cores)),
-            busy_micros: Arc::default(),
+            is_background: false,
             reception: Arc::new(Reception::new(folder.clone())),
         };
 
@@ -210,7 +210,6 @@ impl Setup {
             surroundings,
             bell,
             time: handle.time.clone(),
-            busy_micros: handle.busy_micros.clone(),
             errands: errands_to_run,
             events,
             changes: handle.changes.clone(),

@@ -88,6 +88,10 @@ impl Bell {
         self.0.1.notify_one();
     }
 
+    pub(crate) fn has_rung(&self) -> bool {
+        *self.0.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub(crate) fn wait(&self, patience: Option<Duration>) {
         let rung = self.0.0.lock().unwrap_or_else(PoisonError::into_inner);
         let waited = self.0.1.wait_timeout_while(rung, patience.unwrap_or(Duration::MAX), |rung| !*rung);
