@@ -96,6 +96,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [The storage engine](storage-engine.md)
 - [The log: streams of hubs, sealed into slices](streams-and-slices.md)
 - [The lab: one engine, with a clock for each camp](the-lab.md)
+- [The whole province, and the last full-size runs](the-whole-province.md)
 - [Thin links](thin-links.md)
 - [Three disks in two minutes](three-disks-in-two-minutes.md)
 - [One estimate of the time](time-estimate.md)

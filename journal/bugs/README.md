@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-941 are fixed and 53 are open. A fix has been tried for 29 of the open ones, which are marked "tried" or "partly fixed".
+944 are fixed and 50 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -35,7 +35,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [News stopped at a full phone where two routes meet](news-stops-at-a-full-phone-on-a-border.md) (partly fixed)
 - [A device answers nothing while it tries again at a repair that had no room](no-answers-during-a-repair-try.md)
 - [No ruling undoes what a publisher and its witness have forged](no-ruling-undoes-a-forged-edition.md) (partly fixed)
-- [Just after a start, the desk says that it has no unread messages](no-unread-messages-just-after-a-start.md)
 - [One record that needs advice holds up all of a phone's others](one-record-that-needs-advice-holds-up-a-phone.md)
 - [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md) (tried)
 - [Phones had not left a hung hub after 45 seconds](phones-stay-with-a-hung-hub.md) (not reproduced)
@@ -50,14 +49,12 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
 - [Asks for notes from afar kept texts in their camps](texts-stay-put-in-an-untidy-province.md) (partly fixed)
 - [A title in a list of one or two columns becomes a person](title-in-a-narrow-list.md) (partly fixed)
-- [The totals still count an erased person](totals-still-count-an-erased-person.md) (partly fixed)
 - [An edit that a phone never showed can make a record that it just read unavailable](unshown-edit-ends-a-recent-lease.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
 - [A write stays on a truck once damage has taken its signature and the segment before it](whole-write-stays-on-a-damaged-truck.md) (partly fixed)
 - [A search costs more the wider the roster that it hits](wide-roster-slows-its-searches.md)
 - [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md) (partly fixed)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (partly fixed)
-- [What is written again after damage can wait for the lost write](written-again-waits-for-a-lost-write.md)
 
 ## Limits of the model
 
@@ -500,6 +497,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A newer error became a name](newer-error-is-a-name.md)
 - ["No consent" was read as consent](no-consent-is-consent.md)
 - [A shelter that could start no thread stopped when a truck came](no-new-thread-stops-the-shelter.md)
+- [Just after a start, the desk says that it has no unread messages](no-unread-messages-just-after-a-start.md)
 - ["Same person" overruled a concurrent "Not them"](not-them-is-overruled.md)
 - [A note beside the table dropped its guest](note-beside-the-table-drops-a-guest.md)
 - [Two numbered bodies became one](numbered-bodies-become-one.md)
@@ -898,6 +896,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [The totals counted reports and roster rows, and not people](totals-counted-records-and-not-people.md)
 - [The totals cut a number short on a phone](totals-cut-a-number-on-a-phone.md)
 - [The totals split "box" and "boxes"](totals-split-box-and-boxes.md)
+- [The totals still count an erased person](totals-still-count-an-erased-person.md)
 - [A carrier drops copies in transit before they are custodied](transit-drops-what-is-not-custodied.md)
 - [A truck's driver is told to drive on before a phone that has just been switched on has its news](truck-drives-on-before-a-lone-phone-is-a-hub.md)
 - [A truck drops a carried write once one other truck has it](truck-drops-a-write-for-one-truck.md)
@@ -1016,6 +1015,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Writing a stranded write again swallowed hand-outs, and made old news the latest](written-again-changes-its-meaning.md)
 - [An amount that was written again counted twice when the original turned up](written-again-counts-twice.md)
 - [A message that its recipient wrote again was never announced](written-again-message-is-silent.md)
+- [What is written again after damage can wait for the lost write](written-again-waits-for-a-lost-write.md)
 - [A clock that was years wrong exposed children and expired people](wrong-clock-exposes-people.md)
 - [A year of birth in a column of dates makes a child 121](year-in-a-date-cell-makes-a-child-121.md)
 - [A page of zeros counted as sound](zeroed-page-counts-as-sound.md)
