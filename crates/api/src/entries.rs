@@ -243,6 +243,8 @@ pub enum Doubt {
     NoAnswer,
     /// Its drive is full, so no new mark can reach it.
     ReadOnly,
+    /// A later release has sent what may be a mark or an erasure, and this device or its hub cannot interpret that.
+    NeedsUpgrade,
 }
 
 #[cfg(test)]

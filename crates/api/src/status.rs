@@ -34,6 +34,12 @@ pub struct Status {
     /// What keeps a thief from reading its data folder. A simulated device has no folder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub protection: Option<Protection>,
+    /// The newest wire version that it speaks.
+    #[serde(default)]
+    pub wire_version: u8,
+    /// It carries something from a later release that it cannot interpret.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub needs_upgrade: Option<Upgrade>,
     #[serde(default)]
     pub time: TimeEstimate,
     pub catching_up: bool,
@@ -116,6 +122,15 @@ pub struct Status {
     pub membership_revision: u64,
 }
 
+/// Why a device should be upgraded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Upgrade {
+    /// A release with this wire version, or a later one, can interpret all that the device has.
+    pub wire_version: u8,
+    /// What it cannot interpret may be a mark of "do not disclose" or an erasure, so it shows the public nobody.
+    pub may_lack_marks: bool,
+}
+
 /// A device that has signed two different writes under one id, or as a hub for one place. Only a modified program does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Fork {
@@ -130,6 +145,9 @@ pub struct Fork {
 pub struct Neighbour {
     pub name: String,
     pub role: String,
+    /// The wire version of the link, which is the lower of the two devices' own.
+    #[serde(default)]
+    pub wire_version: u8,
     pub open_s: u64,
     /// Bytes that are known to be left to exchange, in both directions.
     pub backlog_bytes: u64,
@@ -176,7 +194,7 @@ pub enum LinkFailure {
     Refused,
     /// This device hangs up, for the reason in `detail`.
     Dropped,
-    /// A device of this fleet runs a release that this one cannot talk to.
+    /// A device of this fleet runs a release from before 0.3.0, which this one cannot talk to.
     OtherVersion,
     /// An entry of `thin_links` is not connected. `detail` has the last error, if there has been one.
     ThinLinkDown,

@@ -39,6 +39,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, CommandFactory, Parser, Subcommand};
+use floodline_node::{STORE_FORMAT, WIRE_VERSION, Wire};
 
 use crate::connection::Connection;
 use crate::output::Output;
@@ -48,6 +49,14 @@ const VERSION: &str = match option_env!("FLOODLINE_VERSION") {
     Some(version) => version,
     None => env!("CARGO_PKG_VERSION"),
 };
+
+/// A build with the feature `rehearsal` stands in for the next release: see docs/upgrading.md.
+const WIRE: Wire = if cfg!(feature = "rehearsal") { Wire::REHEARSAL } else { Wire(WIRE_VERSION) };
+
+fn version() -> &'static str {
+    let rehearsal = if WIRE.is_rehearsal() { ", for rehearsals only" } else { "" };
+    format!("{VERSION}, wire version {}, store format {STORE_FORMAT}{rehearsal}", WIRE.0).leak()
+}
 
 const FIRST_STEPS: &str = "\
 First steps:
@@ -59,7 +68,7 @@ First steps:
 
 /// Missing-person reports, sightings, rosters and supplies, carried between camps that have no network.
 #[derive(Parser)]
-#[command(version = VERSION, after_help = FIRST_STEPS)]
+#[command(version = version(), after_help = FIRST_STEPS)]
 struct Arguments {
     #[command(flatten)]
     global: Global,

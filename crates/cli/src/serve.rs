@@ -53,6 +53,7 @@ impl Serve {
         // A hub has a socket for each device of its camp, and a headquarters up to 16,384. The usual allowance would leave little for anything else.
         let _ = rlimit::increase_nofile_limit(MAX_OPEN_FILES);
         let mut setup = Setup::new(folder.clone())?;
+        setup.options.wire = crate::WIRE;
         setup.config.api = self.api.unwrap_or(setup.config.api);
         setup.config.links = self.links.unwrap_or(setup.config.links);
         crate::desk::load_wording(data)?;

@@ -19,6 +19,7 @@ pub fn run(device: &mut Connection, output: Output) -> Result<()> {
     }
     let sections = [
         identity,
+        upgrade,
         protection,
         time,
         shared_numbers,
@@ -79,6 +80,18 @@ fn identity(status: &Status) -> String {
         false => "",
     };
     format!("{name} (device {device}), a {role}{camp}. {duty}{behind}{lost}{}\n", cut_off.unwrap_or_default())
+}
+
+fn upgrade(status: &Status) -> String {
+    let Some(needed) = status.needs_upgrade else { return String::new() };
+    let kiosk = match needed.may_lack_marks {
+        true => " That may be a mark of \"do not disclose\" or an erasure, so it shows the public nobody until then.",
+        false => "",
+    };
+    format!(
+        "It NEEDS AN UPGRADE from wire version {} to {}. It carries something from a later release that it cannot read.{kiosk}\n",
+        status.wire_version, needed.wire_version
+    )
 }
 
 fn protection(status: &Status) -> String {
@@ -217,8 +230,7 @@ fn failed_links(status: &Status) -> String {
                 "this thin link is down. Check its radio, the shelter at its other end, and `thin_links` in floodline.toml"
             }
             LinkFailure::OtherVersion => {
-                "it runs another release. Upgrade the older of the two. Until then, fill a drive at the older one, and \
-                 take it in at the newer"
+                "it runs a release that is too old to link to. Upgrade it. Until then, fill a drive there, and take that in here"
             }
         };
         let detail = detail.as_ref().map(|detail| format!(" ({detail})")).unwrap_or_default();

@@ -7,6 +7,7 @@ use floodline_record::Timestamp;
 use rand_chacha::ChaCha20Rng;
 
 use crate::port::{Action, Millis};
+use crate::release::Wire;
 use crate::timers::Timers;
 use crate::waits::{Downtime, Elapsed};
 use crate::workers::Workers;
@@ -15,6 +16,8 @@ pub struct Context {
     pub disk: Box<dyn Disk>,
     /// The disk takes no writes in this run.
     pub is_read_only: bool,
+    /// The newest wire version that this device speaks.
+    pub wire: Wire,
     /// The time of day. Nothing that is promised depends on it.
     pub wall: Timestamp,
     /// Time that this device has been running or asleep, over all its starts.
@@ -41,6 +44,7 @@ impl Context {
         Self {
             disk,
             is_read_only: false,
+            wire: Wire::default(),
             wall: Timestamp(0),
             now: Millis(0),
             downtime: Downtime::default(),

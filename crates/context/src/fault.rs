@@ -3,7 +3,9 @@
 /// Why a peer's link is dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
-    #[error("it speaks wire version {0}, which this device does not: upgrade the older of the two")]
+    #[error(
+        "it speaks wire version {0}, from before release 0.3.0, which this device does not: upgrade the older of the two"
+    )]
     Version(u8),
     #[error(
         "something other than Floodline answered, such as a sign-in page or a desk: check the address and the port"

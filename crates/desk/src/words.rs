@@ -95,6 +95,7 @@ pub fn doubt(doubt: Doubt) -> String {
         Doubt::Restoring => say!("doubt.restoring"),
         Doubt::PartOfADrive => say!("doubt.part_of_a_drive"),
         Doubt::ReadOnly => say!("doubt.read_only"),
+        Doubt::NeedsUpgrade => say!("doubt.needs_upgrade"),
         Doubt::Trimmed => say!("doubt.trimmed"),
         Doubt::NoAnswer => say!("doubt.no_answer"),
     }

@@ -30,6 +30,8 @@ pub struct Settings {
     pub careful_edits: bool,
     /// The devices, by index, that were enrolled after the fleet set out, so that no other knows of them at first.
     pub latecomers: BTreeSet<usize>,
+    /// The devices, by index, that are given the next release, each with the time. A device runs it from its next start.
+    pub upgrades: BTreeMap<usize, Time>,
     /// The fleet is founded as one district, whatever the scenario's camps say. That gives the figures to compare a
     /// divided fleet with. It is off because it is slower on any province (journal/districts.md).
     pub one_district: bool,
@@ -69,6 +71,7 @@ impl Default for Settings {
             ragged: false,
             careful_edits: false,
             latecomers: BTreeSet::new(),
+            upgrades: BTreeMap::new(),
             one_district: false,
             vehicle_districts: BTreeMap::new(),
             publishers: Vec::new(),

@@ -44,9 +44,9 @@ pub use ending::{Ending, Extent, KeyKept};
 pub use field::Caller;
 pub use floodline_replica::{
     Annulment, Archived, Bookmark, BoxId, Consignment, Enrolled, Freight, Loaded, Readers, Ruled, Source, Undone,
-    Unloaded, WIRE_VERSION, confirm_as_fleet, unload_in_rounds,
+    Unloaded, WIRE_VERSION, Wire, confirm_as_fleet, unload_in_rounds,
 };
-pub use floodline_store::Syncing;
+pub use floodline_store::{FORMAT as STORE_FORMAT, Syncing};
 pub use floodline_vault::{Credential, FolderKey, Vault};
 pub use folder::{Addresses, Folder, FolderError, store_key};
 pub use handle::{Event, Handle, Unavailable};

@@ -13,6 +13,7 @@ mod districts;
 mod doubts;
 mod encounters;
 mod erasure;
+mod extensions;
 mod gossip;
 mod headquarters;
 mod hub;
@@ -60,7 +61,7 @@ pub use crate::client::key_prefix;
 use crate::client::{Clients, History, Loss, Moment, SentFor, Tally};
 pub use crate::context::Checks;
 use crate::context::Context;
-pub use crate::context::release::{Release, WIRE_VERSION};
+pub use crate::context::release::{Release, WIRE_VERSION, Wire};
 use crate::custody::anchor::OnThreeDisks;
 use crate::custody::sheltered::Sheltered;
 use crate::districts::{Districts, Scoping, Stays, Surroundings, Unbundled};
@@ -354,6 +355,7 @@ impl Replica {
                 downtime: Downtime::open(&*disk, started, now.wall),
                 disk,
                 is_read_only: options.is_read_only,
+                wire: options.wire,
                 wall: now.wall,
                 now: started,
                 rng,

@@ -35,6 +35,8 @@ pub struct Options {
     pub meter: crate::meter::Meter,
     pub search_ahead: crate::SearchAhead,
     pub workers: crate::Workers,
+    /// The newest wire version that it speaks. Only a rehearsal of an upgrade gives another than the default.
+    pub wire: crate::Wire,
     /// For a disk whose commits save nothing. The replica shows what the disk has and hands it over to its neighbours,
     /// but takes in no data and pledges nothing. The host must give it only requests that read.
     pub is_read_only: bool,

@@ -204,11 +204,18 @@ impl Testbed {
     /// Opens a device that has no links again, on the same disk.
     pub fn restart(&mut self, device: usize, is_read_only: bool) {
         let mut old = self.devices.remove(device);
-        let (options, mut seed) = (Options { is_read_only, ..Options::default() }, [0; 32]);
+        let (options, mut seed) = (Options { is_read_only, wire: old.cx.wire, ..Options::default() }, [0; 32]);
         old.cx.rng.fill_bytes(&mut seed);
         let now = Now { wall: old.cx.wall, steady: self.now };
         self.devices.insert(device, Replica::open(old.enrolment, old.cx.disk, options, seed, now).unwrap());
         self.beacons.remove(&Address(device as u64));
+    }
+
+    /// Restarts it as the next release.
+    pub fn upgrade(&mut self, device: usize) {
+        self.devices[device].cx.wire = crate::Wire::REHEARSAL;
+        self.restart(device, false);
+        self.wait(Millis::minutes(1));
     }
 
     /// Restarts it after a repair that could not copy the rows that are `lost`.

@@ -63,6 +63,7 @@ use std::path::PathBuf;
 pub use cipher::Key;
 pub use conversion::write_in_clear;
 pub use displaced::OpenFiles;
+pub use engine::FORMAT;
 use floodline_disk::DiskError;
 pub use folder::{Lock, erase, exists, has_space, lock};
 pub use mark::{is_notched, set_notch};

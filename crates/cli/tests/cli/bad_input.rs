@@ -174,8 +174,8 @@ fn garbled_stalling_and_foreign_peers_hold_nobody_up() {
     site.serve("desk");
     site.serve("stranger");
     let links = site.addresses("desk").links.unwrap();
-    let newer = floodline_node::WIRE_VERSION + 1;
-    for first in [1, newer, 0xe1] {
+    let (older, newer) = (floodline_node::Wire::BASE.0 - 1, floodline_node::WIRE_VERSION + 1);
+    for first in [1, older, newer, 0xe1] {
         let mut peer = TcpStream::connect(links).unwrap();
         let _ = peer.write_all(&[&[first], &[0x10, 0][..], noise(100_000).as_bytes()].concat());
         let _ = peer.read_to_end(&mut Vec::new());
@@ -190,7 +190,7 @@ fn garbled_stalling_and_foreign_peers_hold_nobody_up() {
     site.write("phone", "sighting 'Ana Ruiz'");
     until("the honest phone gets through", || site.finds("desk", "Ana Ruiz"));
     until("the log explains", || {
-        ["another fleet", &format!("wire version {newer}")].iter().all(|words| site.log("desk").contains(words))
+        ["another fleet", &format!("wire version {older}")].iter().all(|words| site.log("desk").contains(words))
     });
     assert!(!site.finds("stranger", "Ana Ruiz"));
 }

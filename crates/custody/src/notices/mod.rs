@@ -2,6 +2,7 @@
 
 pub mod attestation;
 pub mod audience;
+pub mod extension;
 pub mod fork_proof;
 pub mod positions;
 
@@ -29,6 +30,7 @@ use crate::backing::{Backing, Backings, can_back};
 use crate::holdings::{BodyRange, Census, Holdings};
 use crate::notices::attestation::Attestation;
 use crate::notices::audience::{AskTerms, Audience, Audiences};
+use crate::notices::extension::ExtensionTopic;
 use crate::notices::fork_proof::ForkProof;
 use crate::notices::positions::Positions;
 use crate::volume::Volume;
@@ -79,6 +81,8 @@ pub enum Topic {
     Disputes,
     /// One step in the erasure of a person.
     Erasure(ErasureId, Step),
+    /// Whatever a later release adds. An older device could not decode any further variant, so there may be none.
+    Extension(ExtensionTopic),
 }
 
 impl Topic {
@@ -87,6 +91,7 @@ impl Topic {
         self < Self::Asks
             || matches!(self, Self::CampName | Self::Map | Self::BorderCalls | Self::Clock | Self::Disputes)
             || matches!(self, Self::Erasure(..))
+            || matches!(self, Self::Extension(topic) if topic.is_ruling())
     }
 
     /// Whether repairs and restores must keep it. Its author works the others out afresh.
@@ -157,6 +162,8 @@ pub enum Content {
     Clock(ClockDoubts),
     Disputes(Disputes),
     Erasure(Box<Dossier>),
+    /// This release cannot read the content.
+    Extension,
 }
 
 impl Notice {
@@ -233,6 +240,7 @@ impl Notice {
             Topic::Clock => Content::Clock(decode(&self.content)?),
             Topic::Disputes => Content::Disputes(decode(&self.content)?),
             Topic::Erasure(..) => Content::Erasure(decode(&self.content)?),
+            Topic::Extension(_) => Content::Extension,
             Topic::Doubts => Content::Doubts(decode(&self.content)?),
             Topic::Attestations => Content::Attestations(decode(&self.content)?),
             Topic::CampName => Content::CampName(decode(&self.content)?),
@@ -287,6 +295,7 @@ impl Notice {
                     decode::<Dossier>(&self.content).ok_or(Fault::Garbled)?.verify(membership, id, step, author)?;
                     true
                 }
+                (Topic::Extension(topic), role) => topic.may_be_signed_by(role),
                 (Topic::Map, _) => false,
                 (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor | Topic::Found, _) => true,
             };
@@ -494,7 +503,7 @@ impl GossipState {
                 membership.forked.insert(proof.stream());
                 false
             }
-            (Content::Doubts(_) | Content::Attestations(_) | Content::BorderCalls, _) => false,
+            (Content::Doubts(_) | Content::Attestations(_) | Content::BorderCalls | Content::Extension, _) => false,
             (Content::Asks(asks), _) => {
                 self.asks.insert(author, asks);
                 false

@@ -35,6 +35,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
             @if crate::protection::is_unprotected(&visit.desk) && !visit.is_demonstration() {
                 p.notice.warning { (icon("warning")) span { (say!("protection.unprotected")) " " a href="/staff" { (say!("protection.title")) } } }
             }
+            @if status.needs_upgrade.is_some() { p.notice.warning { (icon("warning")) (say!("device.needs_upgrade")) } }
             @if status.declared_lost { p.notice.warning { (icon("warning")) (say!("device.declared_lost")) } }
             @if status.turned_away_by.is_some() { p.notice.danger { (icon("warning")) (say!("device.turned_away")) } }
             @if status.has_shown_lost { (held_up(&say!("device.has_shown_lost"), "/status/carry-on")) }

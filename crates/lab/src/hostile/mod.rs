@@ -7,6 +7,7 @@ mod headquarters;
 mod province;
 mod shrink;
 mod sweep;
+mod upgrades;
 mod world;
 
 use std::collections::BTreeMap;

@@ -95,6 +95,11 @@ pub struct Draw {
     // texts are stored or checked. See journal/erasure.md.
     #[arg(long, conflicts_with = "crowded_radio")]
     pub erasures: bool,
+    /// Upgrade some of the devices to the next wire version, at the start or on the way.
+    // It tests that an upgrade splits no fleet. It is off because most fleets run one release. Turn it on after a change to
+    // links or to any format. See journal/mixed-versions.md.
+    #[arg(long)]
+    pub mixed_versions: bool,
 }
 
 pub(super) struct World {
@@ -139,6 +144,9 @@ pub(super) use tell;
 
 /// The story of the world that this seed draws.
 pub fn world(seed: u64, draw: Draw) -> String {
+    if draw.mixed_versions {
+        return super::upgrades::add_to(&world(seed, Draw { mixed_versions: false, ..draw }), seed);
+    }
     let Draw { harm, tiny_disks, aftermath, crowded_radio, patchy, districts, .. } = draw;
     if crowded_radio {
         return super::crowded::world(seed, harm.unwrap_or(Harm::None));

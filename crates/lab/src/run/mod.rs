@@ -28,6 +28,8 @@ pub struct Processes {
 
 struct Site {
     program: PathBuf,
+    /// The program of the devices that are upgraded.
+    next_program: Option<PathBuf>,
     scratch: TempDir,
     has_power_cuts: bool,
 }
@@ -38,18 +40,23 @@ impl Processes {
         fs::create_dir_all(scratch).map_err(LabError::in_file(scratch))?;
         let made = tempfile::Builder::new().prefix("floodline-devices-").disable_cleanup(keep).tempdir_in(scratch);
         let scratch = made.map_err(LabError::in_file(scratch))?;
-        // A device that is restarted must be the same program, even if a newer one has been built meanwhile.
-        let pinned = scratch.path().join("floodline");
-        let program = if fs::hard_link(program, &pinned).is_ok() { pinned } else { program.into() };
+        let program = pin(program, scratch.path().join("floodline"));
         // Each device takes a few sockets. If the limit stays low, starting one will say so.
         let _ = rlimit::increase_nofile_limit(u64::MAX);
-        Ok(Self { site: Arc::new(Site { program, scratch, has_power_cuts: true }) })
+        Ok(Self { site: Arc::new(Site { program, next_program: None, scratch, has_power_cuts: true }) })
     }
 
     /// A kill is as bad as a power cut only because a process keeps its unsynced writes in memory. That adds up to 13 MB
     /// to a handheld's peak, so a measurement of memory does without it.
     pub fn without_power_cuts(mut self) -> Self {
         Arc::get_mut(&mut self.site).expect("no device has been made yet").has_power_cuts = false;
+        self
+    }
+
+    /// Upgraded devices run this program, which may be a later release or a build that stands in for one.
+    pub fn with_next_program(mut self, program: &Path) -> Self {
+        let site = Arc::get_mut(&mut self.site).expect("no device has been made yet");
+        site.next_program = Some(pin(program, site.scratch.path().join("floodline-next")));
         self
     }
 
@@ -102,6 +109,11 @@ impl Processes {
     }
 }
 
+/// A device that is restarted must be the same program, even if a newer one has been built meanwhile.
+fn pin(program: &Path, pinned: PathBuf) -> PathBuf {
+    if fs::hard_link(program, &pinned).is_ok() { pinned } else { program.into() }
+}
+
 fn setup(error: impl ToString) -> LabError {
     LabError::Setup(format!("cannot prepare a device's data folder: {}", error.to_string()))
 }
@@ -126,9 +138,17 @@ impl Host for Processes {
         if settings.push != floodline_replica::PushPolicy::default() {
             return Err(LabError::setup("real processes always use the default --push: compare the others with `sim`"));
         }
-        let folders = self.prepare(founding, settings)?.into_iter().zip(&founding.specs);
-        let processes =
-            folders.map(|(folder, spec)| Process::new(self.site.clone(), folder, spec.capacity_bytes, settings.policy));
+        if !settings.upgrades.is_empty() {
+            let missing = || LabError::setup("give --next-floodline, the program that upgraded devices run");
+            let next = program::version_of(self.site.next_program.as_ref().ok_or_else(missing)?)?;
+            let (upgraded, usual) = (settings.upgrades.len(), program::version_of(&self.site.program)?);
+            eprintln!("{upgraded} devices are upgraded to {next}\nThe others run {usual}");
+        }
+        let folders = self.prepare(founding, settings)?.into_iter().zip(&founding.specs).enumerate();
+        let processes = folders.map(|(index, (folder, spec))| {
+            let upgraded = settings.upgrades.get(&index).copied();
+            Process::new(self.site.clone(), folder, spec.capacity_bytes, settings.policy, upgraded)
+        });
         Ok(processes.map(|process| Box::new(process) as Box<dyn Device>).collect())
     }
 }

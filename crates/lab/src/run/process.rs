@@ -32,6 +32,8 @@ pub struct Process {
     folder: Folder,
     cap: u64,
     policy: Policy,
+    /// When it is given the next release.
+    upgraded: Option<Time>,
     /// Its disk has failed, and it is waiting to be told to open its store again, as it would by itself in the field.
     recovering: bool,
     steps: u64,
@@ -52,8 +54,8 @@ impl Drop for Running {
 }
 
 impl Process {
-    pub(super) fn new(site: Arc<Site>, folder: Folder, cap: u64, policy: Policy) -> Self {
-        Self { running: None, site, folder, cap, policy, recovering: false, steps: 0, peak_bytes: 0 }
+    pub(super) fn new(site: Arc<Site>, folder: Folder, cap: u64, policy: Policy, upgraded: Option<Time>) -> Self {
+        Self { running: None, site, folder, cap, policy, upgraded, recovering: false, steps: 0, peak_bytes: 0 }
     }
 
     /// A file or folder of the lab's, next to the data folder.
@@ -61,11 +63,12 @@ impl Process {
         self.folder.path().with_extension(ending)
     }
 
-    fn spawn(&self) -> io::Result<Running> {
+    fn spawn(&self, at: Time) -> io::Result<Running> {
+        let next = self.site.next_program.as_ref().filter(|_| self.upgraded.is_some_and(|upgraded| upgraded <= at));
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_read_timeout(Some(HUNG))?;
         let policy = serde_json::to_value(self.policy)?;
-        let child = Command::new(&self.site.program)
+        let child = Command::new(next.unwrap_or(&self.site.program))
             .args(["serve", "--log", "warn", "--driven", policy.as_str().unwrap_or_default(), "--data"])
             .arg(self.folder.path())
             .args((!self.site.has_power_cuts).then_some("--no-power-cuts"))
@@ -78,9 +81,9 @@ impl Process {
         Ok(Running { child, tether: Tether::new(ours), api: None })
     }
 
-    fn open(&mut self, now: Now) -> io::Result<Result<Turn, DiskError>> {
+    fn open(&mut self, at: Time, now: Now) -> io::Result<Result<Turn, DiskError>> {
         if self.running.is_none() {
-            self.running = Some(self.spawn()?);
+            self.running = Some(self.spawn(at)?);
         }
         let opened = self.turn(Order { now, ..Order::default() }, Vec::new())?;
         let address = self.folder.addresses().and_then(|addresses| addresses.api);
@@ -135,9 +138,9 @@ impl Process {
 }
 
 impl Device for Process {
-    fn start(&mut self, _at: Time, now: Now, _seed: [u8; 32]) -> Result<(), Trouble> {
+    fn start(&mut self, at: Time, now: Now, _seed: [u8; 32]) -> Result<(), Trouble> {
         self.recovering = false;
-        self.open(now).map_err(|error| self.breakdown(error))??;
+        self.open(at, now).map_err(|error| self.breakdown(error))??;
         Ok(())
     }
 

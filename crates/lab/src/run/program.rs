@@ -42,3 +42,9 @@ fn find() -> Result<PathBuf, String> {
     }
     Ok(program)
 }
+
+/// What the program says of its release, its wire version and its store format.
+pub(super) fn version_of(program: &Path) -> Result<String, LabError> {
+    let output = Command::new(program).arg("--version").output().map_err(LabError::in_file(program))?;
+    Ok(String::from_utf8_lossy(&output.stdout).trim().into())
+}

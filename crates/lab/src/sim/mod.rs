@@ -17,7 +17,7 @@ use floodline_disk::Disk;
 use floodline_fleet::{Enrolment, Role};
 use floodline_node::driven::{SEND_BUFFER_BYTES, Switchboard};
 use floodline_replica::meter::Meter;
-use floodline_replica::{Action, Checks, Consignment, Now, Options, Replica, Ticket};
+use floodline_replica::{Action, Checks, Consignment, Now, Options, Replica, Ticket, Wire};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -84,6 +84,7 @@ fn devices(
         let mut device = Simulated {
             enrolment,
             options: Options { pool: founding.pooling.pool_of(id), meter, ..options.clone() },
+            upgraded: settings.upgrades.get(&index).copied(),
             work: settings.charges_for_computing.then(Counts::default),
             disk,
             images: BTreeMap::new(),
@@ -101,6 +102,8 @@ fn devices(
 struct Simulated {
     enrolment: Enrolment,
     options: Options,
+    /// When it is given the next release.
+    upgraded: Option<Time>,
     /// Of its last step, if it is charged for computing.
     work: Option<Counts>,
     disk: SimDisk,
@@ -124,6 +127,9 @@ impl Device for Simulated {
     fn start(&mut self, at: Time, now: Now, seed: [u8; 32]) -> Result<(), Trouble> {
         self.disk.set_time(at);
         self.disk.repair_if_found_damaged(&self.enrolment.certificate.claims);
+        if self.upgraded.is_some_and(|upgraded| upgraded <= at) {
+            self.options.wire = Wire::REHEARSAL;
+        }
         let disk = Box::new(self.disk.clone());
         let replica = Replica::open(self.enrolment.clone(), disk, self.options.clone(), seed, now)?;
         self.running = Some(Running {

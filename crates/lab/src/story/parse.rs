@@ -134,6 +134,12 @@ impl Teller {
                     self.settings.latecomers.insert(self.index(device)?);
                 }
             }
+            ["upgrade", ref devices @ ..] => {
+                for device in devices {
+                    let index = self.index(device)?;
+                    self.settings.upgrades.entry(index).or_insert(self.now);
+                }
+            }
             [verb @ ("deaf" | "apart"), one, ref others @ ..] => {
                 for other in others {
                     let (one, other) = (self.index(one)?, self.index(other)?);

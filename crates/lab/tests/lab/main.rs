@@ -19,6 +19,7 @@ mod importing;
 mod intake;
 mod loans;
 mod measuring;
+mod mixed_versions;
 mod overload;
 mod pass;
 #[path = "../desk/ports.rs"]

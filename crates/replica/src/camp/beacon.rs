@@ -5,14 +5,15 @@ use floodline_fleet::{CampId, Claims, Fleet, Role};
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use crate::link::WIRE_VERSION;
+use crate::Wire;
 use crate::storage::rows::{decode, encode};
 
 const TAG_BYTES: usize = 12;
 
+/// Devices of every version hear the same beacon, so a later version may only append to these fields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Beacon {
-    /// It must stay first in every wire version, so that any release can name the sender.
+    /// It is first in the wire versions before the base too, so this release can name their senders.
     pub device: DeviceId,
     pub role: Role,
     pub camp: Option<CampId>,
@@ -36,7 +37,7 @@ pub(crate) struct Beacon {
 #[derive(Debug, PartialEq)]
 pub(crate) enum Unreadable {
     Noise,
-    /// It is from this device of the fleet, which speaks this wire version.
+    /// It is from this device of the fleet, whose wire version is this one from before the base.
     OtherVersion(DeviceId, u8),
 }
 
@@ -54,10 +55,10 @@ fn mask(fleet: &Fleet, tag: &[u8], bytes: &[u8]) -> Vec<u8> {
 
 impl Beacon {
     /// A stranger can neither read it nor make one. It is only a hint: the handshake proves who is there.
-    pub fn seal(&self, fleet: &Fleet) -> Vec<u8> {
-        let plain = encode(self);
+    pub fn seal(&self, fleet: &Fleet, own: Wire) -> Vec<u8> {
+        let plain = if own.is_rehearsal() { encode(&(self, own.0)) } else { encode(self) };
         let tag = tag(fleet, &plain);
-        [&[WIRE_VERSION][..], &tag, &mask(fleet, &tag, &plain)].concat()
+        [&[own.0][..], &tag, &mask(fleet, &tag, &plain)].concat()
     }
 
     pub fn open(fleet: &Fleet, bytes: &[u8]) -> Result<Self, Unreadable> {
@@ -67,10 +68,11 @@ impl Beacon {
         if tag(fleet, &plain) != given {
             return Err(Unreadable::Noise);
         }
-        if version != WIRE_VERSION {
+        if Wire(version) < Wire::BASE {
             let (device, _) = postcard::take_from_bytes(&plain).map_err(|_| Unreadable::Noise)?;
             return Err(Unreadable::OtherVersion(device, version));
         }
+        // Decoding ignores whatever a later version has appended.
         decode(&plain).ok_or(Unreadable::Noise)
     }
 

@@ -15,7 +15,7 @@ use crate::camp::election::Duty;
 use crate::camp::repeater::Call;
 use crate::context::Context;
 use crate::link::fault::Fault;
-use crate::link::{Link, Links, WIRE_VERSION};
+use crate::link::{Link, Links};
 use crate::membership::Membership;
 use crate::timers::Timer;
 use crate::{Action, Address, Heard, HubTag, LinkId, Millis, Release};
@@ -136,10 +136,7 @@ impl Hearing {
         let unreadable = self.other_versions.iter().map(|&(device, version)| FailedLink {
             peer: Some(membership.name(device)),
             cause: LinkFailure::OtherVersion,
-            detail: Some(format!(
-                "it speaks wire version {version} and this device {WIRE_VERSION}, so {} is the older",
-                if version < WIRE_VERSION { "it" } else { "this device" }
-            )),
+            detail: Some(format!("it speaks wire version {version}, from before release 0.3.0")),
         });
         let listed = self.listed.iter().filter_map(|address| self.neighbours.get(address));
         let for_hub = listed.filter(|heard| heard.call.is_some_and(Call::is_in_vain)).map(|heard| FailedLink {

@@ -192,7 +192,9 @@ impl Replica {
             ),
         };
         if self.hearing.announced != beacon {
-            self.cx.actions.push(Action::Beacon(beacon.as_ref().map(|beacon| beacon.seal(&self.membership.fleet))));
+            self.cx
+                .actions
+                .push(Action::Beacon(beacon.as_ref().map(|beacon| beacon.seal(&self.membership.fleet, self.cx.wire))));
             self.hearing.announced = beacon;
         }
     }

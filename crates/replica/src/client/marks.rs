@@ -8,13 +8,13 @@ use floodline_record::Record;
 
 use crate::bodies::FetchRequests;
 use crate::context::Context;
-use crate::doubts;
 use crate::hub::{StandIns, Waiting};
 use crate::index::Mentions;
 use crate::link::message::Answer;
 use crate::log::indexed::IndexedLog;
 use crate::member::LocalView;
 use crate::storage::rows::encode;
+use crate::{doubts, extensions};
 
 /// So that an answer fits in a message.
 const MAX_MARKS_SENT_BYTES: usize = 3 << 20;
@@ -143,7 +143,9 @@ pub(crate) fn marks_in_index(
     };
     let version = log.index().marks_version();
     let entries = (known != Some(version)).then(|| log.index().marks());
-    Marks { version, entries, own: Vec::new(), held_back: held_back.unwrap_or_default(), doubt }
+    let mut marks = Marks { version, entries, own: Vec::new(), held_back: held_back.unwrap_or_default(), doubt };
+    extensions::doubt_marks(&*cx.disk, cx.wire, &mut marks);
+    marks
 }
 
 /// Whether the list of marks fits in an answer to a member.
@@ -152,9 +154,10 @@ pub(crate) fn can_send_marks(log: &IndexedLog) -> bool {
 }
 
 /// A person has decided that the marks which this device has are all that it will get.
-pub(super) fn accept_marks(disk: &mut dyn Disk, log: &mut IndexedLog) {
-    doubts::overrule(disk, log);
-    log.accept_marks(disk);
+pub(super) fn accept_marks(cx: &mut Context, log: &mut IndexedLog) {
+    doubts::overrule(&mut *cx.disk, log);
+    extensions::overrule(&mut *cx.disk, cx.wire);
+    log.accept_marks(&mut *cx.disk);
 }
 
 #[cfg(test)]

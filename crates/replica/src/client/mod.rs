@@ -390,7 +390,7 @@ impl Replica {
             }
             Request::Marks { .. } => Ok(Reply::Marks(self.local().marks(answer))),
             Request::AcceptMarks => {
-                marks::accept_marks(&mut *self.cx.disk, &mut self.log);
+                marks::accept_marks(&mut self.cx, &mut self.log);
                 Ok(Reply::Done)
             }
             Request::Stage(update) => {

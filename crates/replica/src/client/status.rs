@@ -78,6 +78,7 @@ impl Replica {
             link.peer.as_ref().map(|peer| Neighbour {
                 name: self.membership.name(peer.device),
                 role: peer.role.name().into(),
+                wire_version: link.wire().0,
                 open_s: (self.cx.now - link.opened).as_seconds(),
                 backlog_bytes: self.backlog_bytes(id),
                 received_bytes: link.received,
@@ -105,6 +106,8 @@ impl Replica {
             camp: self.me.camp.map(|camp| self.membership.camp_name(camp)),
             duty: duty.into(),
             protection: None,
+            wire_version: self.cx.wire.0,
+            needs_upgrade: crate::extensions::upgrade_needed(&*self.cx.disk, self.cx.wire),
             time: self.time.estimate(),
             catching_up: catching_up || self.withholding().is_rolled_back(),
             rolled_back: self.withholding().withholds_any() || self.past.is_behind(self.log.vector()),

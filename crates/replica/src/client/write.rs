@@ -200,6 +200,7 @@ impl Replica {
             })?;
         self.note_edited(&update, &current);
         sight.add_notes(&mut update, body.as_ref());
+        crate::extensions::rehearse_write(self.cx.wire, &mut update, body.as_ref());
         rests_on.into_iter().for_each(|record| self.cache.renew_lease(&mut self.cx, record));
         self.cache.return_overdue_leases(self.budget(), &mut self.cx, self.room, &mut self.links);
         let long_past = if self.history.seen().is_long() { encode(self.history.seen()).len() } else { 0 };

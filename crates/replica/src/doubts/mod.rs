@@ -29,7 +29,7 @@ use crate::sync::drives::BoxId;
 use crate::version::VersionVector;
 
 /// Rows are kept in both tables, which seldom share a page. A repair empties the first.
-const COPIES: [Table; 2] = [Table::State, Table::Retries];
+pub(crate) const COPIES: [Table; 2] = [Table::State, Table::Retries];
 /// Followed by a `Doubt`, and for one about a drive, by the id of that drive's last box.
 const DOUBT: &[u8] = b"may lack marks ";
 /// In `Table::Retries`: the positions that an earlier disk of this device had.

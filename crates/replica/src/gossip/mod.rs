@@ -29,7 +29,7 @@ use crate::repair::spare_certificates;
 use crate::storage::eviction::Use;
 use crate::sync::placed::Attestation;
 use crate::timers::Timer;
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis, Replica, extensions};
 
 /// Receipts come in bursts, and are looked at together.
 const EVIDENCE_DELAY: Millis = Millis::seconds(5);
@@ -90,6 +90,9 @@ impl Replica {
         if let Some(name) = self.membership.camp_name_to_announce(&self.me) {
             self.publish(Topic::CampName, &name);
         }
+        if let Some(topic) = extensions::rehearsed_topic(self.cx.wire, self.me.role) {
+            self.publish(topic, &"rehearsal");
+        }
     }
 
     /// Admits a device. Two that have one number also have one position on the gossip state, where only one certificate can
@@ -144,7 +147,7 @@ impl Replica {
             // It is from a disk that has since been lost too, and voids what this one has pledged at lower versions.
             self.pin(notice, content);
             self.publish_holdings();
-        } else if author == self.me.device {
+        } else if author == self.me.device && !matches!(content, Content::Extension) {
             // Two devices with one number would outbid each other for ever.
             if notice.is_signed_with(&self.me.signing_key) {
                 self.outbid(topic, version, content);
@@ -197,7 +200,7 @@ impl Replica {
                 let all = self.membership.clock_doubts(self.me.device).map_or(old.clone(), |own| own.with(&old));
                 self.publish_above(version, topic, &all)
             }
-            Content::Map | Content::Retracted => {}
+            Content::Map | Content::Retracted | Content::Extension => {}
             Content::Found => self.publish_above(version, topic, &()),
             Content::Annulment(annulment) => self.publish_above(version, topic, &annulment),
             Content::Erasure(dossier) => self.publish_above(version, topic, &dossier),
@@ -235,6 +238,7 @@ impl Replica {
         if is_own || pin.0.is_about_the_membership() || self.fits(Use::Notice, notice.bytes() as u64) {
             GossipState::save(&mut *self.cx.disk, &notice);
         }
+        extensions::note_notice(&mut *self.cx.disk, &self.membership, pin);
         let mut receipts = None;
         if let Content::Holdings(after) = &content
             && pin.1 != self.me.device

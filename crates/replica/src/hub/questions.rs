@@ -121,6 +121,9 @@ impl Replica {
         {
             member.outgoing.trim(bodies, &record);
         }
+        if let (Answer::Marks(marks), Some(link)) = (&mut answer, self.links.get(&id)) {
+            crate::extensions::doubt_marks(&*self.cx.disk, link.wire(), marks);
+        }
         if let Answer::Links(links, sources) = &mut answer {
             *sources = sources_of(&*self.cx.disk, &self.log, links);
         }

@@ -165,6 +165,7 @@ impl Waiting {
         if Mentions::newly_marked(&handed.write.update).next().is_some() {
             Ledger::note(disk, vec![handed.write.update.id]);
         }
+        crate::extensions::note_updates(disk, [&handed.write.update]);
         let row = Row { handed, position };
         disk.save(Table::Waiting, &row.handed.write.update.id.to_key(), &row);
         self.remember(row);

@@ -3,11 +3,15 @@
 //! After a version byte, both sides send frames of a two-byte length and a Noise message. The
 //! handshake is XX, so that each proves its key, and each sends an introduction with its proof. The fleet's password
 //! comes first, so that a stranger learns nothing and costs nothing.
+//!
+//! Each side's version byte is its newest wire version, and their messages are in the lower of the two. Both bytes are
+//! mixed into the handshake as a second pre-shared key, so a link on which either has been altered never opens. The
+//! dialler speaks before it knows its peer's version, so its first frame can never change.
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
 
-use floodline_context::release::WIRE_VERSION;
+use floodline_context::release::Wire;
 use floodline_fleet::Enrolment;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{CryptoRng, Error, RngCore, SeedableRng};
@@ -20,7 +24,7 @@ use super::message::Introduction;
 use crate::link::fault::Fault;
 use crate::storage::rows::{decode, encode};
 
-const PATTERN: &str = "Noise_XXpsk0_25519_ChaChaPoly_BLAKE2s";
+const PATTERN: &str = "Noise_XXpsk0+psk2_25519_ChaChaPoly_BLAKE2s";
 /// The most plaintext in a frame, and so the most that a cut wastes.
 pub(crate) const FRAME_BYTES: usize = 8192;
 const TAG_BYTES: usize = 16;
@@ -43,7 +47,10 @@ pub(crate) enum Event {
 pub(crate) struct Channel {
     state: State,
     introduction: Vec<u8>,
-    version_seen: bool,
+    dialled: bool,
+    own: Wire,
+    /// Once the peer's version byte has come.
+    agreed: Option<Wire>,
     /// Received bytes short of a frame, and decrypted bytes short of a message.
     frames_in: Vec<u8>,
     plain_in: Vec<u8>,
@@ -54,7 +61,7 @@ pub(crate) struct Channel {
 }
 
 impl Channel {
-    pub fn new(enrolment: &Enrolment, introduction: &Introduction, dialled: bool, seed: [u8; 32]) -> Self {
+    pub fn new(enrolment: &Enrolment, own: Wire, introduction: &Introduction, dialled: bool, seed: [u8; 32]) -> Self {
         let (secret, fleet) = (enrolment.secret.link_secret(), &enrolment.fleet);
         let resolver = Box::new(Seeded(Mutex::new(Some(ChaCha20Rng::from_seed(seed)))));
         let builder = snow::Builder::with_resolver(PATTERN.parse().expect("the pattern is valid"), resolver)
@@ -65,12 +72,14 @@ impl Channel {
         let mut channel = Self {
             state: State::Shaking(Box::new(handshake.expect("the pattern has all its keys"))),
             introduction: encode(introduction),
-            version_seen: false,
+            dialled,
+            own,
+            agreed: None,
             frames_in: Vec::new(),
             plain_in: Vec::new(),
             uncharged: 0,
             plain_out: VecDeque::new(),
-            frames_out: [WIRE_VERSION].into(),
+            frames_out: [own.0].into(),
         };
         if dialled {
             channel.shake(&[]);
@@ -92,18 +101,32 @@ impl Channel {
         self.frames_out.extend(frame);
     }
 
+    /// The version that messages are in. No message crosses before the peer has given its own.
+    pub fn wire(&self) -> Wire {
+        self.agreed.unwrap_or(Wire::BASE)
+    }
+
+    fn take_version(&mut self, theirs: Wire) -> Result<(), Fault> {
+        // A web server, like most others, begins with text.
+        const { assert!(Wire::REHEARSAL.0 < b' ', "later versions must send 31, and negotiate inside the link") };
+        if theirs.0 >= b' ' {
+            return Err(Fault::OtherProtocol);
+        }
+        self.agreed = Some(self.own.agree(theirs)?);
+        let mut versions = [0; 32];
+        [versions[0], versions[1]] = if self.dialled { [self.own.0, theirs.0] } else { [theirs.0, self.own.0] };
+        match &mut self.state {
+            State::Shaking(handshake) => handshake.set_psk(2, &versions).map_err(|_| Fault::Stranger),
+            _ => Err(Fault::Stranger),
+        }
+    }
+
     pub fn receive(&mut self, mut bytes: &[u8]) -> Result<Vec<Event>, Fault> {
-        if !self.version_seen
+        if self.agreed.is_none()
             && let Some(&version) = bytes.split_off_first()
         {
-            // A web server, like most others, begins with text.
-            const { assert!(WIRE_VERSION < b' ', "versions from here on need another way to tell them from text") };
-            if version >= b' ' {
-                return Err(Fault::OtherProtocol);
-            } else if version != WIRE_VERSION {
-                return Err(Fault::Version(version));
-            }
-            (self.version_seen, self.uncharged) = (true, 1);
+            self.take_version(Wire(version))?;
+            self.uncharged = 1;
         }
         let mut buffer = std::mem::take(&mut self.frames_in);
         buffer.extend_from_slice(bytes);
@@ -127,6 +150,7 @@ impl Channel {
         match &mut self.state {
             State::Open(transport) => {
                 let length = transport.read_message(frame, &mut plain).map_err(|_| Fault::Stranger)?;
+                rehearse(self.agreed, &mut plain[..length]);
                 self.plain_in.extend_from_slice(&plain[..length]);
                 self.split_messages(events)
             }
@@ -205,11 +229,20 @@ impl Channel {
         let length = self.plain_out.len().min(FRAME_BYTES);
         let (State::Open(transport), 1..) = (&mut self.state, length) else { return false };
         let mut frame = vec![0; length + TAG_BYTES];
-        let sealed = transport.write_message(&self.plain_out.make_contiguous()[..length], &mut frame);
+        let plain = &mut self.plain_out.make_contiguous()[..length];
+        rehearse(self.agreed, plain);
+        let sealed = transport.write_message(plain, &mut frame);
         sealed.expect("the frame has room, and no link lives for 2^64 frames");
         self.plain_out.drain(..length);
         self.push_frame(&frame);
         true
+    }
+}
+
+/// The rehearsed version inverts every bit of its messages, so that no device of an earlier version could read one.
+fn rehearse(agreed: Option<Wire>, plain: &mut [u8]) {
+    if agreed.is_some_and(Wire::is_rehearsal) {
+        plain.iter_mut().for_each(|byte| *byte = !*byte);
     }
 }
 
@@ -262,7 +295,46 @@ impl RngCore for Randomness {
 mod tests {
     use floodline_fleet::Role::Shelter;
 
+    use super::*;
     use crate::testbed::Testbed;
+
+    /// Shakes hands between devices of the `own` versions, while the version bytes arrive as `heard`. Returns the version of
+    /// the link at each end, once a message has crossed each way.
+    fn link(bed: &Testbed, own: [Wire; 2], heard: [Wire; 2]) -> Result<[Wire; 2], Fault> {
+        let mut ends = [0, 1].map(|end| {
+            let device = &bed.devices[end];
+            Channel::new(&device.enrolment, own[end], &device.introduction().0, end == 0, [end as u8; 32])
+        });
+        ends.iter_mut().for_each(|end| end.send(b"hello"));
+        let mut messages = Vec::new();
+        for turn in 0..4 {
+            let (from, mut bytes) = (turn % 2, Vec::new());
+            ends[from].transmit(&mut bytes, usize::MAX);
+            if turn < 2 {
+                bytes[0] = heard[from].0;
+            }
+            for event in ends[1 - from].receive(&bytes)? {
+                if let Event::Message(message, _) = event {
+                    messages.push(message);
+                }
+            }
+        }
+        assert_eq!(messages, [b"hello"; 2]);
+        Ok(ends.map(|end| end.wire()))
+    }
+
+    #[test]
+    fn a_link_speaks_the_lower_version_and_never_opens_if_either_byte_is_altered() {
+        let bed = Testbed::new(&[Shelter; 2]);
+        let versions = [Wire::BASE, Wire::REHEARSAL, Wire(31)];
+        let pairs = Vec::from_iter(versions.into_iter().flat_map(|one| versions.map(|other| [one, other])));
+        for &own in &pairs {
+            for &heard in &pairs {
+                let expected = if heard == own { Ok([own[0].min(own[1]); 2]) } else { Err(Fault::Stranger) };
+                assert_eq!(link(&bed, own, heard), expected, "{own:?}, heard as {heard:?}");
+            }
+        }
+    }
 
     #[test]
     fn a_web_page_is_not_taken_for_another_release() {

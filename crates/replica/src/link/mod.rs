@@ -14,7 +14,6 @@ use std::sync::Arc;
 
 use floodline_api::{Contact, Traffic};
 pub(crate) use floodline_context::fault;
-pub(crate) use floodline_context::release::WIRE_VERSION;
 use floodline_fleet::{DistrictId, Role};
 use floodline_record::DeviceId;
 use rand_chacha::rand_core::RngCore;
@@ -40,7 +39,7 @@ use crate::membership::own_revocation;
 use crate::storage::rows::encode;
 use crate::thin::Pacer;
 use crate::timers::Timer;
-use crate::{Action, Address, LinkClass, LinkId, Millis, Replica};
+use crate::{Action, Address, LinkClass, LinkId, Millis, Replica, Wire};
 
 /// A device is its own hub when it has no other. Messages on this link never leave it.
 pub(crate) const LOCAL: LinkId = LinkId(0);
@@ -112,6 +111,11 @@ impl Link {
     fn queue(&mut self, message: &Message) {
         let is_in_camp = self.peer.as_ref().is_none_or(|peer| peer.bond == Bond::Camp);
         self.channel.send(&if is_in_camp { encode(message) } else { message.for_a_contact() });
+    }
+
+    /// The wire version of this link. Nothing that a later version has added may be sent on it, except in an extension.
+    pub fn wire(&self) -> Wire {
+        self.channel.wire()
     }
 
     /// Whether part of a message has come. On a slow radio, a batch of writes takes many seconds.
@@ -203,7 +207,7 @@ impl Replica {
         self.cx.rng.fill_bytes(&mut seed);
         let (introduction, shared) = self.introduction();
         let link = Link {
-            channel: Channel::new(&self.enrolment, &introduction, dial.is_some(), seed),
+            channel: Channel::new(&self.enrolment, self.cx.wire, &introduction, dial.is_some(), seed),
             address: dial.map(|(address, _)| address),
             bond: dial.map(|(_, bond)| bond),
             certified: None,

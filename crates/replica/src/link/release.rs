@@ -26,26 +26,22 @@ mod tests {
 
     use super::*;
     use crate::testbed::Testbed;
-    use crate::{Address, Heard, Millis, WIRE_VERSION};
+    use crate::{Address, Heard, Millis, Wire};
 
     #[test]
-    fn a_device_of_another_wire_version_is_named_while_it_is_in_range() {
+    fn a_device_from_before_the_base_version_is_named_while_it_is_in_range() {
         let mut bed = Testbed::new(&[Role::Shelter, Role::Truck]);
         bed.wait(Millis::minutes(1));
-        let truck = &bed.devices[1];
-        let (claims, mut beacon) =
-            (truck.me.clone(), truck.hearing.announced.as_ref().unwrap().seal(&truck.membership.fleet));
-        for (wire, older) in [(WIRE_VERSION - 1, "so it is the older"), (WIRE_VERSION + 1, "this device is the older")]
-        {
-            beacon[0] = wire;
-            bed.devices[0].hear(vec![Heard { address: Address(1), beacon: beacon.clone(), is_listed: false }]);
-            let is_announced = |action: &Action| matches!(*action, Action::Present { device, release, .. } if (device, release) == (claims.device, Release::OtherWire(wire)));
-            assert!(bed.devices[0].poll().unwrap().iter().any(is_announced));
-            let Reply::Status(status) = bed.ask(0, Request::Status) else { panic!("that is not a status") };
-            let [failed] = &status.failed_links[..] else { panic!("{:?}", status.failed_links) };
-            assert_eq!((failed.peer.as_ref(), failed.cause), (Some(&claims.name), LinkFailure::OtherVersion));
-            assert!(failed.detail.as_ref().unwrap().ends_with(older));
-        }
+        let (truck, wire) = (&bed.devices[1], Wire::BASE.0 - 1);
+        let (claims, beacon) =
+            (truck.me.clone(), truck.hearing.announced.as_ref().unwrap().seal(&truck.membership.fleet, Wire(wire)));
+        bed.devices[0].hear(vec![Heard { address: Address(1), beacon, is_listed: false }]);
+        let is_announced = |action: &Action| matches!(*action, Action::Present { device, release, .. } if (device, release) == (claims.device, Release::OtherWire(wire)));
+        assert!(bed.devices[0].poll().unwrap().iter().any(is_announced));
+        let Reply::Status(status) = bed.ask(0, Request::Status) else { panic!("that is not a status") };
+        let [failed] = &status.failed_links[..] else { panic!("{:?}", status.failed_links) };
+        assert_eq!((failed.peer.as_ref(), failed.cause), (Some(&claims.name), LinkFailure::OtherVersion));
+        assert!(failed.detail.as_ref().unwrap().contains("wire version 17"));
         bed.devices[0].hear(Vec::new());
         assert!(bed.devices[0].poll().unwrap().iter().any(|action| matches!(action, Action::Absent(_))));
     }

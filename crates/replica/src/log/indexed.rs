@@ -153,6 +153,7 @@ impl IndexedLog {
         doubted.retain(|_| !self.index.is_complete());
         doubted.append(&mut self.log.take_doubted());
         self.index.merge(&mut *cx.disk, &self.log, &Vec::from_iter(&updates), cx.now);
+        crate::extensions::note_updates(&mut *cx.disk, updates.iter().map(Arc::as_ref));
         if self.keeps_ledger {
             self.note_marks(&mut *cx.disk, &updates);
         }

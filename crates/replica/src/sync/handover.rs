@@ -81,7 +81,7 @@ impl Replica {
     pub(crate) fn review_handovers(&mut self) {
         if self.me.role == Role::Shelter && self.hearing.announced.is_none() {
             let beacon = self.hearing.announced.insert(Beacon::of_a_giver(&self.me));
-            self.cx.actions.push(Action::Beacon(Some(beacon.seal(&self.membership.fleet))));
+            self.cx.actions.push(Action::Beacon(Some(beacon.seal(&self.membership.fleet, self.cx.wire))));
         }
         // The host watches over a thin link, which may be silent for hours.
         let ordinary = self.links.iter().filter(|(_, link)| link.pacer.is_none());

@@ -190,6 +190,9 @@ struct Site {
     /// The program to run, if not the one that was built beside this.
     #[arg(long)]
     floodline: Option<PathBuf>,
+    /// The program that upgraded devices run: a later release, or a build with the feature `rehearsal`.
+    #[arg(long)]
+    next_floodline: Option<PathBuf>,
     /// Where to put the devices' data folders, if not in the system's temporary folder.
     #[arg(long)]
     scratch: Option<PathBuf>,
@@ -201,7 +204,11 @@ struct Site {
 impl Site {
     fn processes(self) -> Result<Processes, LabError> {
         let program = self.floodline.map_or_else(find_program, Ok)?;
-        Processes::new(&program, &self.scratch.unwrap_or_else(std::env::temp_dir), self.keep)
+        let processes = Processes::new(&program, &self.scratch.unwrap_or_else(std::env::temp_dir), self.keep)?;
+        Ok(match self.next_floodline {
+            Some(next) => processes.with_next_program(&next),
+            None => processes,
+        })
     }
 }
 

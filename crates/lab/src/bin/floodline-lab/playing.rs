@@ -1,5 +1,6 @@
 //! The commands that play a scenario and measure it: `sim`, `run` and `recall`.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -44,6 +45,9 @@ pub struct Play {
     /// Found the fleet as one district, whatever camps.csv says.
     #[arg(long)]
     one_district: bool,
+    /// Give the next release to every second device of each role. With `run`, name its program with --next-floodline.
+    #[arg(long)]
+    upgrade_half: bool,
     /// The round trip on every link.
     #[arg(long, default_value_t = 0)]
     round_trip_ms: u32,
@@ -76,6 +80,7 @@ pub fn play(arguments: Play, simulation: Simulation, host: &dyn Host) -> Result<
         policy: arguments.policy,
         push: arguments.push.unwrap_or_default(),
         one_district: arguments.one_district,
+        upgrades: if arguments.upgrade_half { half_of(&scenario) } else { BTreeMap::new() },
         latency: Time(i64::from(arguments.round_trip_ms) * 500),
         samples: arguments.samples,
         meters_short_passes: true,
@@ -98,6 +103,13 @@ pub fn play(arguments: Play, simulation: Simulation, host: &dyn Host) -> Result<
     }
     println!("took {:.1} s, {setup:.1} s of it to set up", began.elapsed().as_secs_f64());
     Ok(())
+}
+
+/// Every second device of each role, from the start.
+fn half_of(scenario: &Scenario) -> BTreeMap<usize, Time> {
+    let mut devices = Vec::from_iter(0..scenario.devices.len());
+    devices.sort_by_key(|&index| scenario.devices[index].role);
+    devices.into_iter().step_by(2).map(|index| (index, Time::ZERO)).collect()
 }
 
 pub fn write(outcome: &Outcome, history: &History, out: &Path) -> Result<(), LabError> {

@@ -8,7 +8,7 @@ use floodline_replica::WIRE_VERSION;
 use serde::{Deserialize, Serialize};
 use snow::{HandshakeState, TransportState};
 
-const PATTERN: &str = "Noise_XXpsk0_25519_ChaChaPoly_BLAKE2s";
+const PATTERN: &str = "Noise_XXpsk0+psk2_25519_ChaChaPoly_BLAKE2s";
 const FRAME_BYTES: usize = 8192;
 /// More than either side's half of a handshake.
 pub const HANDSHAKE_BYTES: u64 = 320;
@@ -47,6 +47,9 @@ impl End {
         let (secret, fleet) = (enrolment.secret.link_secret(), &enrolment.fleet);
         let builder = snow::Builder::new(PATTERN.parse().unwrap());
         let builder = builder.local_private_key(&secret).prologue(&fleet.root.0).psk(0, &fleet.password);
+        let mut versions = [0; 32];
+        versions[..2].fill(WIRE_VERSION);
+        let builder = builder.psk(2, &versions);
         let mut end = Self {
             shaking: Some(if dialled { builder.build_initiator() } else { builder.build_responder() }.unwrap()),
             open: None,
