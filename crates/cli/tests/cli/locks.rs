@@ -55,6 +55,9 @@ impl Site {
         self.configure("copy", "discovery = false");
         self.refuses("copy", "verify --in-clear --fleet none", "is locked");
         self.serve_logging_to("copy", "serve", Stdio::null());
+        // Until it has recorded its own address, commands in its folder reach the original.
+        let api = |device| self.folder(device).addresses().and_then(|addresses| addresses.api);
+        until("the copy serves", || api("copy").is_some() && api("copy") != api(device));
         self.assert_locked("copy");
         self.signal("copy", "KILL");
     }
