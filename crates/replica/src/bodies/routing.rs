@@ -326,11 +326,12 @@ impl Replica {
             let lacks_copies =
                 || is_its_business() && !self.gossip.holders_of(&self.membership, body_range).is_custodied();
             let goes_abroad = || self.districts.exports(manifest, self.cx.now) || lacks_copies();
+            let stays_here = is_home && self.districts.took_since_moving(manifest);
             // A phone whose log is stuck may be the only way on, and can carry the bundle and its segment in memory.
             let can_take = || has_summaries(body_range.span) || (peer.role == Role::Handheld && is_adrift(manifest));
             (!only_reads || (self.hub.is_walker(id) && is_adrift(manifest)))
                 && (!only_native || is_its_business() || is_adrift(manifest))
-                && (is_local(body_range.span) || (goes_abroad() && can_take()))
+                && (is_local(body_range.span) || ((stays_here || goes_abroad()) && can_take()))
                 && !self.exchanges.has_offered(id, Load::Bundle(body_range))
         };
         // A drone may have let go before a truck lost its copy, and be destroyed before it can say so.

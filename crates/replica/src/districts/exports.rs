@@ -51,6 +51,12 @@ impl Districts {
         manifest.arrived < self.learner.moved_at
     }
 
+    /// Whether this device took a bundle after it had joined its present district. The log cannot say that, because a segment
+    /// takes its core's place there, and the core may have come before the move.
+    pub fn took_since_moving(&self, manifest: &Manifest) -> bool {
+        self.learner.moved_at != Millis::default() && !self.has_moved_with(manifest)
+    }
+
     /// Whether an export is offered to every peer that has room to spare. Scores fade within a few hand-overs and stay in
     /// their district, so they may show no way to another district's shelters.
     pub fn is_adrift(&self, manifest: &Manifest, now: Millis) -> bool {

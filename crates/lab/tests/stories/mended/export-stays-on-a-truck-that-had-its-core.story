@@ -1,4 +1,3 @@
-# fails: "expect s3 whole r0"
 # A district is left with two shelters after its texts were lasting, so they go abroad, where only their cores are.
 camp a0 s0 h0
 camp a1 s1
