@@ -755,9 +755,9 @@ impl Replica {
                 let partial = scoping.records_to_complete(
                     cx,
                     districts,
-                    membership,
+                    (gossip, membership),
                     &self.log,
-                    (body_store, &self.answers, &self.addenda),
+                    (body_store, &self.answers, &mut self.addenda),
                 );
                 self.fetch_requests.complete(cx, partial);
             }

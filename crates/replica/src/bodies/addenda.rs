@@ -4,6 +4,9 @@
 //! that holds a bundle of edits makes an *addendum* for each other district whose records are in it: those texts, with their
 //! writers' proofs. An addendum goes only to carriers that are nearer to that district, and then to every shelter there.
 //!
+//! A first text may itself be held outside its district, as when its shelter has since joined another. If that shelter lacks
+//! the record's other texts, it sends the first one home as an addendum, which is one text against many.
+//!
 //! Addenda are spare copies. They earn no receipt and may be dropped at any time, since a shelter asks for whatever does not
 //! come (`districts/completion.rs`). See journal/addenda.md.
 
@@ -11,12 +14,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{DistrictId, Role, SecretKey, Signature};
-use floodline_record::{DeviceId, MAX_WRITE_BYTES, UpdateId, deflate, inflate};
+use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
 use super::push::Parts;
 use super::sent_body::SentBody;
-use super::{BodyReader, Provenance, remains};
+use super::{BodyReader, BodyStore, Provenance, remains};
 use crate::Millis;
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
@@ -31,8 +34,13 @@ use crate::version::Span;
 
 const ADDENDUM: &str = "addendum";
 const EXAMINED: &[u8] = b"addenda made through";
-/// By this age it has crossed the widest province, or its shelters have asked for what they lack.
-const LIFE_HOURS: u8 = 240;
+/// An offer gives an addendum's age in these units, so that it fits in a byte.
+const AGE_UNIT: Millis = Millis::hours(2);
+/// In those units, 20 days. It may wait at a border for as long as summaries fill the passes there, and the same texts cost
+/// several times as much when they are asked for.
+const LIFE: u8 = 240;
+/// Two hand-overs.
+const ROUTE_ENDED_HOURS: u8 = 20;
 /// Most camps are passed in this long.
 const LAG_LASTS: Millis = Millis::hours(24);
 /// The percentage of a phone's or a vehicle's disk that addenda may take.
@@ -74,7 +82,30 @@ struct Kept {
     expires: Millis,
     /// Zero once it has made way for another. It is then remembered, so as not to be taken again.
     bytes: u32,
-    is_passed_on: bool,
+    /// How many hours from its district the best peer is that is known to have it.
+    passed_to: Option<u8>,
+}
+
+/// Where a peer stands on the way to a district.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Hop {
+    /// It is one of the district's shelters.
+    Last,
+    /// It expects to reach the district in this many hours, which is none if it is there.
+    Carrier(u8),
+}
+
+impl Hop {
+    fn hours(self) -> u8 {
+        if let Self::Carrier(hours) = self { hours } else { 0 }
+    }
+
+    /// Whether a copy for this peer does more than the one that was `passed_to` another. A peer that is nearer than this
+    /// device, and yet much further than that other was, shows that the other's route has ended.
+    fn outdoes(self, passed_to: Option<u8>) -> bool {
+        let is_alike = |other: u8| (other..other.saturating_add(ROUTE_ENDED_HOURS)).contains(&self.hours());
+        self == Self::Last || !passed_to.is_some_and(is_alike)
+    }
 }
 
 #[derive(Default)]
@@ -84,6 +115,8 @@ pub(crate) struct Addenda {
     /// The bundles of edits that have yet to be examined, and the time of arrival before which all others have been.
     unexamined: BTreeSet<BodyRange>,
     listed_through: Millis,
+    /// The first texts that have yet to be sent home, each with its district.
+    strays: BTreeMap<UpdateId, DistrictId>,
     /// When this shelter lately took addenda for its district, and the age of the oldest. The latest are last.
     lags: VecDeque<(Millis, u8)>,
 }
@@ -92,8 +125,12 @@ fn key(address: Address) -> Vec<u8> {
     SharedKey::Addendum(address).bytes()
 }
 
-fn hours(span: Millis) -> u8 {
-    (span.0 / Millis::hours(1).0).try_into().unwrap_or(u8::MAX)
+fn in_units(span: Millis) -> u8 {
+    (span.0 / AGE_UNIT.0).try_into().unwrap_or(u8::MAX)
+}
+
+fn from_units(units: u8) -> Millis {
+    Millis(AGE_UNIT.0 * u64::from(units))
 }
 
 impl Addenda {
@@ -108,11 +145,11 @@ impl Addenda {
 
     fn list(&mut self, address: Address, expires: Millis, row: &[u8]) {
         self.bytes += row.len() as u64;
-        self.kept.insert(address, Kept { expires, bytes: row.len() as u32, is_passed_on: false });
+        self.kept.insert(address, Kept { expires, bytes: row.len() as u32, passed_to: None });
     }
 
     fn keep(&mut self, cx: &mut Context, address: Address, age: u8, row: &[u8]) {
-        let expires = cx.now + Millis::hours(LIFE_HOURS.saturating_sub(age).into());
+        let expires = cx.now + from_units(LIFE.saturating_sub(age));
         cx.disk.save(Table::Answers, &key(address), &(expires, serde_bytes::Bytes::new(row)));
         self.list(address, expires, row);
     }
@@ -129,21 +166,29 @@ impl Addenda {
     /// How far behind the addenda are that are arriving here, if any are.
     pub fn lag(&self, now: Millis) -> Millis {
         let lately = self.lags.iter().find(|&&(when, _)| now - when < LAG_LASTS);
-        Millis::hours(lately.map_or(0, |&(_, age)| age.into()))
+        from_units(lately.map_or(0, |&(_, age)| age))
     }
 
-    pub fn note_passed_on(&mut self, address: Address) {
-        self.kept.entry(address).and_modify(|kept| kept.is_passed_on = true);
+    /// A peer has taken a load, or had it already. That counts if it is an addendum, and the peer is a `hop` on its way.
+    pub fn note_peer_has(&mut self, load: Load, hop: impl FnOnce(DistrictId) -> Option<Hop>) {
+        if let Load::Addendum(address) = load
+            && let Some((kept, hop)) = self.kept.get_mut(&address).zip(hop(address.to))
+            && hop.outdoes(kept.passed_to)
+        {
+            kept.passed_to = Some(hop.hours());
+        }
     }
 
-    /// Those for the districts that a peer `leads_to`.
-    pub fn offers(&self, now: Millis, mut leads_to: impl FnMut(DistrictId) -> bool) -> impl Iterator<Item = Offer> {
+    /// Those for the districts to which a peer is a `hop`. Several vehicles may share the few passes at a border, so a
+    /// second copy for a carrier that is no nearer than the first waits until every other addendum has had its first.
+    pub fn offers(&self, now: Millis, mut hop: impl FnMut(DistrictId) -> Option<Hop>) -> impl Iterator<Item = Offer> {
         let mut routes = BTreeMap::new();
         self.kept.iter().filter_map(move |(&address, kept)| {
-            let age = LIFE_HOURS.saturating_sub(hours(kept.expires - now));
-            let is_due = kept.bytes > 0 && age < LIFE_HOURS;
-            (is_due && *routes.entry(address.to).or_insert_with(|| leads_to(address.to)))
-                .then(|| Offer { age, ..Offer::new(Urgency::Spread, Load::Addendum(address), kept.bytes) })
+            let age = LIFE.saturating_sub(in_units(kept.expires - now));
+            let hop = (*routes.entry(address.to).or_insert_with(|| hop(address.to)))?;
+            let urgency = if hop.outdoes(kept.passed_to) { Urgency::Delivery } else { Urgency::Spread };
+            (kept.bytes > 0 && age < LIFE)
+                .then(|| Offer { age, ..Offer::new(urgency, Load::Addendum(address), kept.bytes) })
         })
     }
 
@@ -157,7 +202,7 @@ impl Addenda {
             return false;
         }
         while self.bytes + bytes > budget.share(SHARE) {
-            let passed_on = self.kept.iter_mut().filter(|(_, it)| it.is_passed_on && it.bytes > 0);
+            let passed_on = self.kept.iter_mut().filter(|(_, it)| it.passed_to.is_some() && it.bytes > 0);
             let Some((&address, kept)) = passed_on.min_by_key(|(_, it)| it.expires) else { return false };
             self.bytes -= u64::from(std::mem::take(&mut kept.bytes));
             disk.delete(Table::Answers, &key(address));
@@ -170,11 +215,11 @@ impl Addenda {
         let is_full = low && !budget.stays_below_full(0);
         self.kept.retain(|&address, kept| {
             let has_expired = kept.expires <= cx.now;
-            if kept.bytes > 0 && (has_expired || is_full || (low && kept.is_passed_on)) {
+            if kept.bytes > 0 && (has_expired || is_full || (low && kept.passed_to.is_some())) {
                 self.bytes -= u64::from(std::mem::take(&mut kept.bytes));
                 cx.disk.delete(Table::Answers, &key(address));
             }
-            !has_expired && (kept.bytes > 0 || kept.is_passed_on)
+            !has_expired && (kept.bytes > 0 || kept.passed_to.is_some())
         });
     }
 
@@ -217,36 +262,57 @@ impl Addenda {
             body_range.lane == Lane::Edits
                 && it.provenance != Provenance::Spare
                 && it.arrived >= since
-                && hours(parts.cx.now - it.arrived) < LIFE_HOURS
+                && in_units(parts.cx.now - it.arrived) < LIFE
         });
         self.unexamined.extend(new.map(|(&body_range, _)| body_range));
         self.examine_soon(parts.cx);
     }
 
+    /// Lists first texts that this shelter holds outside their districts.
+    pub fn list_strays(&mut self, cx: &mut Context, strays: impl IntoIterator<Item = (UpdateId, DistrictId)>) {
+        self.strays.extend(strays);
+        self.examine_soon(cx);
+    }
+
     /// The pause between bundles is when the host serves its clients.
     fn examine_soon(&self, cx: &mut Context) {
-        if !self.unexamined.is_empty() {
+        if !(self.unexamined.is_empty() && self.strays.is_empty()) {
             cx.timers.set(Timer::Thin, cx.now + Millis(1));
         }
     }
 
-    /// Makes the addenda of the next listed bundle. Returns whether there were any.
-    pub fn make_some(&mut self, parts: &mut Parts, scoping: &Scoping, secret: &SecretKey) -> bool {
-        let Some(body_range) = self.unexamined.pop_first() else { return false };
-        self.examine_soon(parts.cx);
+    /// The texts of the next listed bundle that belong abroad, or else the next stray one.
+    fn next_texts(&mut self, parts: &mut Parts, scoping: &Scoping) -> Option<Vec<(Address, UpdateId, Body)>> {
+        let Some(body_range @ BodyRange { span, .. }) = self.unexamined.pop_first() else {
+            let ((id, to), disk) = (self.strays.pop_first()?, &*parts.cx.disk);
+            let held = BodyStore::place_of(disk, id).zip(parts.body_store.body(disk, parts.log, id));
+            return Some(Vec::from_iter(
+                held.map(|(position, body)| (Address { to, span: position.into() }, id, body)),
+            ));
+        };
         if self.unexamined.is_empty() {
             parts.cx.disk.save(Table::State, EXAMINED, &self.listed_through);
         }
+        let texts = remains::current_texts(&*parts.cx.disk, parts.log, body_range).into_iter().flatten();
+        let foreign = texts.filter_map(|text| {
+            let to = scoping.origin_of(parts.membership, text.first).filter(|&it| Some(it) != parts.districts.own())?;
+            Some((Address { to, span }, text.id, text.body))
+        });
+        Some(foreign.collect())
+    }
+
+    /// Makes the next few addenda that are listed. Returns whether there were any.
+    pub fn make_some(&mut self, parts: &mut Parts, scoping: &Scoping, secret: &SecretKey) -> bool {
+        let Some(texts) = self.next_texts(parts, scoping) else { return false };
+        self.examine_soon(parts.cx);
         let Parts { log, membership, body_store, .. } = *parts;
         let held = BodyReader { disk: &*parts.cx.disk, log, membership, body_store, answers: parts.answers };
         let mut addenda = BTreeMap::<_, (Texts, usize)>::new();
-        for text in remains::current_texts(held.disk, log, body_range).into_iter().flatten() {
-            let home = scoping.origin_of(membership, text.first).filter(|&it| Some(it) != parts.districts.own());
-            let Some(address) = home.map(|to| Address { to, span: body_range.span }) else { continue };
+        for (address, id, body) in texts {
             if !self.has_had(address)
-                && let Some(sent) = SentBody::new(held, text.id, text.body, None)
+                && let Some(sent) = SentBody::new(held, id, body, None)
             {
-                let ((texts, bytes), text) = (addenda.entry(address).or_default(), (text.id, encode(&sent).into()));
+                let ((texts, bytes), text) = (addenda.entry(address).or_default(), (id, encode(&sent).into()));
                 *bytes += encode(&text).len();
                 texts.extend((*bytes + size_of::<u64>() <= MAX_UNPACKED_BYTES).then_some(text));
             }

@@ -4,11 +4,12 @@ use floodline_fleet::Role::{Shelter, Truck};
 use floodline_record::RecordId;
 use serde_json::json;
 
-use super::addenda::Address;
+use super::addenda::{Address, Hop};
 use super::push::parts;
 use crate::Millis;
 use crate::link::fault::Fault;
 use crate::link::message::{Load, Offer, Urgency};
+use crate::storage::rows::Rows;
 use crate::testbed::{Testbed, noise};
 
 const HOME: usize = 0;
@@ -33,7 +34,7 @@ fn noted() -> (Testbed, RecordId) {
 
 fn carried(bed: &Testbed, device: usize) -> Vec<Offer> {
     let device = &bed.devices[device];
-    device.addenda.offers(device.cx.now, |_| true).collect()
+    device.addenda.offers(device.cx.now, |_| Some(Hop::Last)).collect()
 }
 
 fn address(bed: &Testbed, device: usize) -> Address {
@@ -70,7 +71,7 @@ fn a_note_on_a_record_whose_create_has_not_come_goes_to_its_creators_district() 
 fn a_shelter_asks_for_a_note_whose_addendum_was_lost() {
     let (mut bed, record) = noted();
     let load = Load::Addendum(address(&bed, TRUNK));
-    bed.skip(Millis::hours(241));
+    bed.skip(Millis::hours(481));
     [TRUNK, ABROAD].into_iter().for_each(|device| bed.devices[device].drop_answers(false));
     bed.meet(TRUNK, HOME);
     assert!(carried(&bed, TRUNK).iter().all(|it| it.load != load));
@@ -78,6 +79,42 @@ fn a_shelter_asks_for_a_note_whose_addendum_was_lost() {
     bed.skip(Millis::hours(50));
     [HOME, ABROAD, HOME].into_iter().for_each(|town| bed.meet(TRUNK, town));
     assert_eq!(bed.read(HOME, record).unwrap().value("note"), Some(&noise(2, 300)));
+}
+
+#[test]
+fn a_second_copy_for_a_carrier_that_is_no_nearer_waits_for_every_first_copy() {
+    let (mut bed, _) = noted();
+    let load = Load::Addendum(address(&bed, TRUNK));
+    let (trunk, hops) = (&mut bed.devices[TRUNK], [Hop::Carrier(20), Hop::Carrier(10), Hop::Carrier(50), Hop::Last]);
+    let ranks =
+        |it: &crate::Replica| hops.map(|hop| it.addenda.offers(it.cx.now, |_| Some(hop)).next().unwrap().rank());
+    let [first, ..] = ranks(trunk);
+    trunk.addenda.note_peer_has(load, |_| Some(hops[0]));
+    assert_eq!(ranks(trunk).map(|rank| rank > first), [true, false, false, false]);
+}
+
+#[test]
+fn a_shelter_asks_for_few_records_at_a_time_until_their_addenda_are_long_overdue() {
+    let (mut bed, _) = noted();
+    for n in 0..40 {
+        let record = bed.create(HOME, json!({"text": noise(10 + n, 300)}));
+        bed.edit(ABROAD, record, json!({"set": {"note": noise(100 + n, 300)}}));
+    }
+    // The trunk truck takes the summaries, and leaves before it is given the notes.
+    let heads = bed.devices[ABROAD].log.heads().clone();
+    bed.meet_until(TRUNK, ABROAD, |devices| devices[TRUNK].log.heads().covers(&heads));
+    bed.devices[TRUNK].cx.disk.clear(floodline_disk::Table::Answers, crate::inventory::SharedKey::ADDENDA);
+    let trunk = &mut bed.devices[TRUNK];
+    let bundles = Vec::from_iter(trunk.body_store.bundles.keys().copied());
+    trunk.body_store.evict(&mut *trunk.cx.disk, &trunk.log, &crate::testbed::released(&bundles));
+    bed.restart(TRUNK, false);
+    bed.meet(TRUNK, HOME);
+    let asked = [50, 240].map(|hours| {
+        bed.skip(Millis::hours(hours));
+        bed.wait(Millis::minutes(40));
+        bed.devices[HOME].fetch_requests.asks().bodies.len()
+    });
+    assert_eq!(asked, [16, 41]);
 }
 
 #[test]

@@ -122,6 +122,10 @@ impl Answers {
         kept.filter_map(|(&load, kept)| Some((load, kept.in_memory.as_deref()?)))
     }
 
+    pub(super) fn is_passed_on(&self, load: Load) -> bool {
+        self.kept.get(&load).and_then(|kept| kept.passage.as_ref()).is_some_and(|passage| passage.is_passed_on)
+    }
+
     pub(super) fn is_in_memory(&self, load: Load) -> bool {
         self.kept.get(&load).is_some_and(|kept| kept.in_memory.is_some())
     }

@@ -139,7 +139,10 @@ impl Replica {
             }
         }
         // Askers take turns, so that one who has asked for much does not hold up the others.
-        offers.sort_by_key(|&(turn, offer)| (offer.urgency == Urgency::Completion, turn, offer.load));
+        // Of the texts that nobody is waiting for, those that no carrier has taken from here go first.
+        offers.sort_by_cached_key(|&(turn, Offer { urgency, load, .. })| {
+            ((urgency == Urgency::Completion).then(|| self.answers.is_passed_on(load)), turn, load)
+        });
         let mut listed = BTreeSet::new();
         offers.into_iter().map(|(_, offer)| offer).filter(|offer| listed.insert(offer.load)).collect()
     }
@@ -236,6 +239,9 @@ impl Replica {
             let mut share = must_leave_room.then(|| relay_share!(self, []));
             let Some(shelf) = self.make_room_for_answer(&mut share, offer, 0) else { return Ok(false) };
             self.answers.put_on(&mut *self.cx.disk, shelf, load, row);
+            if matches!(load, Load::Body(id) if self.fetch_requests.is_unhurried(id)) {
+                self.scoping.completion.note_answer();
+            }
         }
         if askers(&self.gossip, load).any(|asker| asker != self.me.device) {
             let passage = Passage { custody_proof, arrived: self.cx.elapsed(), is_passed_on: false };

@@ -28,8 +28,8 @@ const MAX_BODIES: usize = 4096;
 const MAX_INQUIRIES: usize = 16;
 /// With this many out, the rest are kept for what somebody is waiting for.
 const MAX_UNHURRIED_INQUIRIES: usize = 4;
-/// A list of this many unhurried asks takes about a kilobyte. It is replaced only this often.
-const LONG_LIST: usize = 100;
+/// A list of this many unhurried asks takes more than the rest of its notice. It is replaced only this often.
+const LONG_LIST: usize = 16;
 const LIST_LASTS: Millis = Millis::hours(24);
 /// In a contact that goes on, what was asked for in vain is asked for again this often.
 const ASK_AGAIN_EVERY: Millis = Millis::minutes(25);

@@ -456,8 +456,8 @@ impl Replica {
         }
         // Within their district addenda go to every shelter and carrier. A camp's other phones would only hand them back.
         if peer.bond == Bond::Far || peer.role == Role::Shelter || encounter.peer_is_own_hub || self.hub.is_walker(id) {
-            let is_nearer = |to| self.exchanges.pushing(id).is_some_and(|link| self.pushes.leads_to(link, to));
-            let addenda = self.addenda.offers(self.cx.now, |to| peer.district == Some(to) || is_nearer(to));
+            let addenda =
+                self.addenda.offers(self.cx.now, |to| self.pushes.hop_to(to, peer, self.exchanges.pushing(id)));
             offers.extend(
                 addenda.filter(|it| {
                     !self.peer_copies.has(peer.device, it.load) && !self.exchanges.has_offered(id, it.load)

@@ -165,3 +165,26 @@ fn shelters_complete_a_record_of_which_they_have_no_note() {
     rounds(&mut bed, 3);
     assert_whole_at_three(&mut bed, record);
 }
+
+#[test]
+fn a_shelter_that_has_left_a_records_district_sends_its_first_text_home() {
+    let mut bed = province([HILLS, HILLS, HILLS, HILLS, COAST, COAST, COAST]);
+    let ([hills, coast, border], moved, other) = (TRUCKS, 2, 3);
+    let record = sight(&mut bed, 0, 0);
+    tour(&mut bed, hills, &[0, 1, moved, 1, 0, other]);
+    assert_eq!(bed.read(other, record).unwrap().pending.len(), 1);
+    redraw(&mut bed, coast, moved, COAST);
+    tour(&mut bed, coast, &[moved, 4]);
+    bed.edit(0, record, json!({"set": {"notes": noise(1, 300)}}));
+    for _ in 0..3 {
+        tour(&mut bed, hills, &[0, 1, other, 0]);
+        tour(&mut bed, border, &[0, 4]);
+        tour(&mut bed, coast, &[4, moved]);
+        bed.skip(Millis::hours(2));
+        bed.wait(Millis::minutes(1));
+        tour(&mut bed, coast, &[moved, 4]);
+        tour(&mut bed, border, &[4, 0]);
+    }
+    assert!(!bed.devices[other].body_store.has_body(&*bed.devices[other].cx.disk, record));
+    assert!(bed.read(other, record).unwrap().pending.is_empty());
+}

@@ -4,7 +4,8 @@
 //! that are meant for it. So when an ask is taken down or its author moves, the new version follows the old one wherever
 //! that went, and is then never mentioned there again. See journal/districts.md.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
@@ -85,7 +86,7 @@ pub(crate) struct Scoping {
     asking: Asking,
     ask_details: AskDetails,
     receipt_requests: ReceiptRequests,
-    completion: Completion,
+    pub completion: Completion,
     /// The bundles whose receipts may have to come from other districts.
     awaited: Vec<BodyRange>,
     /// This device's district, and whether that was short of shelters, when it last listed its notices to all its peers.
@@ -261,14 +262,19 @@ impl Scoping {
         &mut self,
         cx: &mut Context,
         districts: &Districts,
-        membership: &Membership,
+        (gossip, membership): (&GossipState, &Membership),
         log: &IndexedLog,
-        (body_store, answers, addenda): (&BodyStore, &Answers, &Addenda),
+        (body_store, answers, addenda): (&BodyStore, &Answers, &mut Addenda),
     ) -> BTreeSet<RecordId> {
         if districts.completes_records() {
             let origin = &|body| self.origins.of(membership, body).filter(|_| membership.is_divided());
             let (home, lag) = (districts.own(), addenda.lag(cx.now));
-            self.completion.review(cx, Sources { log, body_store, answers, home, origin, lag });
+            let known = RefCell::new(BTreeMap::new());
+            let has_three_sites =
+                &|it| *known.borrow_mut().entry(it).or_insert_with(|| !exports::is_short(gossip, membership, it));
+            let sources = Sources { log, body_store, answers, home, origin, has_three_sites, lag };
+            let strays = self.completion.review(cx, sources);
+            addenda.list_strays(cx, strays);
         }
         self.completion.wanted()
     }

@@ -343,7 +343,7 @@ pub(crate) struct Prefix {
 /// A light bundle of edits that is this old goes ahead of the backlog of other bundles.
 const EDITS_OVERDUE_HOURS: u8 = 36;
 
-/// An addendum is the only copy that is making its texts' records whole. It goes after pressing pushes and any bundle's
+/// An addendum's first copy is all that is making its texts' records whole. It goes after pressing pushes and any bundle's
 /// first hand-over, but ahead of the spare copies of a young bundle.
 const ADDENDUM_STEP: u32 = 11;
 
@@ -408,7 +408,7 @@ impl Offer {
         if is_light && self.age >= EDITS_OVERDUE_HOURS && self.urgency >= Urgency::Departure {
             return (Urgency::Departure, Reverse(u32::MAX));
         }
-        if let Load::Addendum(_) = self.load {
+        if let (Load::Addendum(_), Urgency::Delivery) = (self.load, self.urgency) {
             return (Urgency::Departure, Reverse(ADDENDUM_STEP));
         }
         let weight = match self.urgency {
@@ -417,9 +417,9 @@ impl Offer {
             Urgency::Race => 3,
             Urgency::Spare => 1,
             Urgency::Custody => return (self.urgency, Reverse((self.bytes <= QUICK_BYTES).into())),
-            Urgency::Asked | Urgency::Completion | Urgency::Spread => {
-                return (self.urgency, Reverse(0));
-            }
+            // An addendum of this urgency is a second copy, and a bundle may be the only one on its way.
+            Urgency::Spread => return (self.urgency, Reverse(matches!(self.load, Load::Bundle(_)).into())),
+            Urgency::Asked | Urgency::Completion => return (self.urgency, Reverse(0)),
         };
         (Urgency::Departure, Reverse((weight * (u32::from(self.age) + 4)).pow(2).ilog2()))
     }

@@ -824,6 +824,7 @@ impl Replica {
             let is_new = self.addenda.make_room(&mut *self.cx.disk, self.me.role, budget, offer.bytes.into())
                 && self.addenda.take(parts!(self), address, offer.age, bytes)?;
             if is_new {
+                self.scoping.completion.note_addendum();
                 self.send(id, SyncMessage::Got(load));
                 self.exchanges.invalidate_offers();
                 self.fetch_requests.review_soon(&mut self.cx);
@@ -935,8 +936,9 @@ impl Replica {
         if let Some(peer) = self.links.peer(id).filter(|_| is_spare) {
             self.peer_copies.note(self.cx.now, peer.device, load);
         }
-        if let Load::Addendum(address) = load {
-            self.addenda.note_passed_on(address);
+        if let Load::Addendum(_) = load {
+            let hop = |to| self.pushes.hop_to(to, self.links.peer(id)?, self.exchanges.pushing(id));
+            self.addenda.note_peer_has(load, hop);
         } else if let Load::Pushed(batch) = load {
             let parts = parts!(self);
             if let Some((exchange, peer)) = self.exchanges.get_mut(&id).zip(self.links.peer(id)) {

@@ -783,9 +783,11 @@ impl Replica {
             SyncMessage::Unasked(_) => return Err(Fault::OutOfTurn),
             SyncMessage::Push(message) => exchange.loading.pushing.receive(message)?,
             SyncMessage::Want(wanted, had) => {
-                let peer = self.links.peer(id).ok_or(Fault::OutOfTurn)?.device;
+                let peer = self.links.peer(id).ok_or(Fault::OutOfTurn)?;
                 for load in exchange.loading.take_want(&wanted, &had)? {
-                    self.peer_copies.note(self.cx.now, peer, load);
+                    self.peer_copies.note(self.cx.now, peer.device, load);
+                    self.addenda
+                        .note_peer_has(load, |to| self.pushes.hop_to(to, peer, Some(&exchange.loading.pushing)));
                 }
             }
             SyncMessage::WantSegments(spans) => exchange.loading.enclose(&self.log, &self.memory_relay, &spans)?,

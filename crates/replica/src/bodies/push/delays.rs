@@ -3,10 +3,14 @@
 //! It is a distance vector on two levels. A device keeps an entry for each camp of its own district and one for each
 //! district, so its table and its greeting do not grow with the fleet. A hand-over costs a fixed time, and an entry
 //! worsens while no encounter confirms it, which is how a route that has ended is forgotten.
+//!
+//! That takes weeks, and a camp that changes district ends a route at once. So, as in RIP, a district's entry also follows
+//! the peer that it was learnt from when that peer's has worsened.
 
 use std::collections::BTreeMap;
 
 use floodline_fleet::{CampId, DistrictId, DistrictMap};
+use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
@@ -74,6 +78,9 @@ pub(super) struct Delays {
     aged: Millis,
     /// The district whose camps are in the table.
     district: Option<DistrictId>,
+    /// The peer that each district's entry was learnt from, if that was in this run.
+    #[serde(skip)]
+    next_hops: BTreeMap<DistrictId, DeviceId>,
 }
 
 /// How an encounter changes the table.
@@ -97,8 +104,9 @@ impl Delays {
 
     /// Ages the table up to now, for a device that is now in `district`.
     pub fn age(&mut self, now: Millis, district: Option<DistrictId>) {
-        if std::mem::replace(&mut self.district, district) != district {
-            self.hours.retain(|goal, _| matches!(goal, Goal::District(_)));
+        let before = std::mem::replace(&mut self.district, district);
+        if before != district {
+            self.hours.retain(|&goal, _| matches!(goal, Goal::District(it) if Some(it) != before));
         }
         let elapsed = (now - self.aged).0 as f32 / Millis::hours(1).0 as f32;
         self.hours.values_mut().for_each(|hours| *hours += elapsed * AGEING);
@@ -115,8 +123,22 @@ impl Delays {
         }
     }
 
+    /// Learns from a peer, whose word replaces whatever it has said of districts before.
+    pub fn learn_from(&mut self, device: DeviceId, peer: &Advert, is_same_district: bool, rule: Rule) {
+        self.hours.retain(|goal, _| !matches!(goal, Goal::District(it) if self.next_hops.get(it) == Some(&device)));
+        let before = self.hours.clone();
+        self.learn(peer, is_same_district, rule);
+        for (goal, hours) in &self.hours {
+            if let Goal::District(district) = *goal
+                && before.get(goal) != Some(hours)
+            {
+                self.next_hops.insert(district, device);
+            }
+        }
+    }
+
     /// Learns from a peer that this device can hand things to. Camps are learnt only from a peer of the same district.
-    pub fn learn(&mut self, peer: &Advert, is_same_district: bool, rule: Rule) {
+    fn learn(&mut self, peer: &Advert, is_same_district: bool, rule: Rule) {
         let predictability = |hours: f32| (-hours / PROPHET_SCALE).exp();
         let as_hours = |predictability: f32| -PROPHET_SCALE * predictability.ln();
         for (&goal, &theirs) in peer.0.iter().filter(|(goal, _)| is_same_district || matches!(goal, Goal::District(_)))
@@ -133,11 +155,11 @@ impl Delays {
         self.trim();
     }
 
-    /// Whether a peer expects to reach a district sooner than this device does.
-    pub fn is_further_than(&self, peer: &Advert, district: DistrictId) -> bool {
+    /// The hours in which a peer expects to reach a district, if that is sooner than this device does.
+    pub fn shorter_delay(&self, peer: &Advert, district: DistrictId) -> Option<u8> {
         let goal = Goal::District(district);
         let own = self.hours.get(&goal).map_or(u8::MAX, |hours| hours.round() as u8);
-        self.district != Some(district) && peer.0.get(&goal).is_some_and(|&theirs| theirs < own)
+        peer.0.get(&goal).copied().filter(|&theirs| self.district != Some(district) && theirs < own)
     }
 
     /// `camp` is the one that this device is the hub of, if any.
@@ -186,6 +208,24 @@ mod tests {
             pair.iter_mut().zip(adverts).for_each(|(it, peer)| it.learn(&peer, true, Rule::Delay));
         }
         assert!(pair.iter().all(|it| it.hours.is_empty()));
+    }
+
+    #[test]
+    fn a_camp_that_has_left_a_district_soon_stops_drawing_its_traffic() {
+        let (left, goal) = (DistrictId(1), Goal::District(DistrictId(1)));
+        let [mut camp, mut truck] = [(); 2].map(|()| Delays::default());
+        let meet = |camp: &mut Delays, truck: &mut Delays| {
+            let adverts = [camp.advert(None), truck.advert(None)];
+            truck.learn_from(DeviceId(1), &adverts[0], true, Rule::Delay);
+            camp.learn_from(DeviceId(2), &adverts[1], true, Rule::Delay);
+        };
+        camp.age(Millis(0), Some(left));
+        (0..2).for_each(|_| meet(&mut camp, &mut truck));
+        assert_eq!(truck.hours[&goal], HOURS_PER_HAND_OVER);
+        camp.age(Millis(0), Some(DistrictId(2)));
+        (0..5).for_each(|_| meet(&mut camp, &mut truck));
+        let way_out = Advert([(goal, 50)].into());
+        assert_eq!([&camp, &truck].map(|it| it.shorter_delay(&way_out, left)), [Some(50); 2]);
     }
 
     #[test]

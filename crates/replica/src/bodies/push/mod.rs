@@ -25,6 +25,7 @@ pub(crate) use self::link::{Phase, PushLink, PushMessage};
 use self::matcher::{Arrival, Match, Matcher};
 pub use self::policy::PushPolicy;
 use self::store::{Label, Labels};
+use super::addenda::Hop;
 use super::{Answers, BodyStore};
 use crate::Millis;
 use crate::context::Context;
@@ -200,7 +201,7 @@ impl Pushes {
     fn learn(&mut self, parts: &mut Parts, peer: &Peer, advert: &Advert) -> Advert {
         let rule = if matches!(self.policy, PushPolicy::Prophet { .. }) { Rule::Prophet } else { Rule::Delay };
         let (own, is_same_district) = (self.advert(parts), parts.districts.is_home_of(peer));
-        self.delays.learn(advert, is_same_district, rule);
+        self.delays.learn_from(peer.device, advert, is_same_district, rule);
         if parts.budget.fits(Use::Notice, 0) {
             parts.cx.disk.save(Table::State, DELAYS, &self.delays);
         }
@@ -221,9 +222,15 @@ impl Pushes {
         self.labels.of(id).is_some() && askers.all(|(&asker, _)| camp_of(membership, asker).is_some_and(is_served))
     }
 
-    /// Whether the peer on a link is nearer to a district than this device is.
-    pub fn leads_to(&self, link: &PushLink, district: DistrictId) -> bool {
-        link.peer_delays.as_ref().is_some_and(|theirs| self.delays.is_further_than(theirs, district))
+    /// Nothing unless the peer on a link is in the district, or nearer to it than this device is.
+    pub fn hop_to(&self, district: DistrictId, peer: &Peer, link: Option<&PushLink>) -> Option<Hop> {
+        match peer.role {
+            _ if peer.district != Some(district) => {
+                self.delays.shorter_delay(link?.peer_delays.as_ref()?, district).map(Hop::Carrier)
+            }
+            Role::Shelter => Some(Hop::Last),
+            _ => Some(Hop::Carrier(0)),
+        }
     }
 
     /// Whether the body has yet to reach some camp, or is waiting here for its family.
