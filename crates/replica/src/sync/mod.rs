@@ -528,6 +528,7 @@ impl Replica {
         exchange.ration.finish_receiving(&mut self.cx);
         let peer = self.links.peer(id).map(|peer| (peer.device, peer.role));
         if let Some(peer) = peer.filter(|_| exchange.is_on_route && self.me.role != Role::Shelter) {
+            self.transit.needs.note_source(peer.0, exchange.peer_drained);
             // A contact that ended early may not have shown what the peer has, or what it wants for others.
             if exchange.feeding.is_some() || !exchange.confirmed.is_empty() {
                 let others = exchange.relaying.take().into_iter().flat_map(Relaying::into_needs).collect();
@@ -581,8 +582,10 @@ impl Replica {
             self.start_exchange(id, Shared::default());
         }
         let shows_progress = matches!(message, SyncMessage::Have(_) | SyncMessage::Drained);
-        // This device's own news comes before what it fetches for others.
-        let is_time_to_ask = matches!(message, SyncMessage::Drained);
+        // This device's own news usually comes before what it fetches for others.
+        let asks_first = || self.links.peer(id).is_some_and(|peer| self.transit.needs.asks_first(peer.device));
+        let is_time_to_ask =
+            matches!(message, SyncMessage::Drained) || (matches!(message, SyncMessage::Join { .. }) && asks_first());
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         match message {
             SyncMessage::Join { mut follow, omitted, versions, answers, overdue, wants_everything } => {
@@ -701,7 +704,7 @@ impl Replica {
                 exchange.waiting_due.retain(|write| !exchange.kept_by_peer.contains(write));
             }
             SyncMessage::Relay(request) => {
-                exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone())?)
+                exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone(), !exchange.drained)?)
             }
             SyncMessage::StopRelaying => exchange.relaying.iter_mut().for_each(Relaying::stop),
             SyncMessage::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,

@@ -473,6 +473,17 @@ impl Replica {
 
     pub(super) fn next_summaries(&mut self, id: LinkId) -> Option<Message> {
         let (peer, voucher) = (self.links.peer(id)?, voucher!(self));
+        let exchange = self.exchanges.get_mut(&id)?;
+        if let Some(relaying) = exchange.relaying.as_mut().filter(|it| it.is_early) {
+            // The peer asks afresh once it has had its own news.
+            if exchange.drained {
+                relaying.stop();
+            } else if let relayed @ Some(_) =
+                self.exchanges.next_relayed(&*self.cx.disk, (&self.log, &self.transit), voucher, (id, peer))
+            {
+                return relayed;
+            }
+        }
         let Some(offset) = self.exchanges.next_item(&self.log, id) else {
             let exchange = self.exchanges.get_mut(&id)?;
             let batched = exchange.next_in_batch(&self.log, &self.batch);

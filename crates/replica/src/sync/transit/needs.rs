@@ -21,6 +21,9 @@ use crate::version::{Span, VersionVector};
 const MAX_WANTS: usize = 4;
 /// A need is passed on through no more carriers than this, so that one which goes round a loop of routes dies out.
 const MAX_HOPS: u8 = 6;
+/// Of the contacts that are too short for a source's news, one in this many is kept for that news. A peer that needs the
+/// whole history would otherwise leave this device's own camp stale for weeks.
+const OWN_NEWS_EVERY: u32 = 4;
 
 /// How far somebody has got who is waiting for segments.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,13 +69,15 @@ pub(crate) struct Relaying {
     sent: BTreeSet<Span>,
     /// The peer's log.
     logged: VersionVector,
+    /// It came ahead of the peer's own news, and so is only for segments that the peer's log has had and let go of.
+    pub is_early: bool,
     is_done: bool,
 }
 
 impl Relaying {
-    pub fn new(request: Request, logged: VersionVector) -> Result<Self, Fault> {
+    pub fn new(request: Request, logged: VersionVector, is_early: bool) -> Result<Self, Fault> {
         let is_modest = request.wants.len() <= MAX_WANTS;
-        is_modest.then_some(Self { request, sent: BTreeSet::new(), logged, is_done: false }).ok_or(Fault::Overloaded)
+        is_modest.then_some(Self { request, sent: BTreeSet::new(), logged, is_early, is_done: false }).ok_or(Fault::Overloaded)
     }
 
     pub fn is_done(&self) -> bool {
@@ -98,7 +103,7 @@ impl Relaying {
                 let logged =
                     items.find(|(_, it)| it.sealed && !need.has.has(it.span) && need.has.admits(it.span, &it.needs));
                 let next = logged.map(|(_, it)| it.span).or_else(|| transit.next_segment(&need.has));
-                let Some(span) = next else { break };
+                let Some(span) = next.filter(|&span| !self.is_early || self.logged.has(span)) else { break };
                 let is_there = self.logged.has(span) && floor.get(span.stream) < span.first;
                 let has = &mut need.has;
                 if !is_there && !self.sent.contains(&span) {
@@ -148,6 +153,9 @@ pub(crate) struct Needs {
     stalled: Option<Millis>,
     #[serde(skip)]
     has_changed: bool,
+    /// How many contacts in a row with each source have ended before its news did, while some other peer was waiting.
+    #[serde(skip)]
+    cut_short: BTreeMap<DeviceId, u32>,
 }
 
 impl Needs {
@@ -164,6 +172,22 @@ impl Needs {
     /// Whether this device's log has lately been unable to keep up, so that every peer depends on what it has in transit.
     pub fn is_stalled(&self, now: Millis) -> bool {
         self.stalled.is_some_and(|then| now - then < KEEP_FOR)
+    }
+
+    /// Whether to ask a source for other peers' segments ahead of this device's own news. While that news fills every pass,
+    /// the log lets go of it before a peer that has fallen behind can take it, and all of it must cross again. Once that
+    /// peer has caught up, each segment crosses once for both.
+    pub fn asks_first(&self, source: DeviceId) -> bool {
+        self.cut_short.get(&source).is_some_and(|contacts| contacts % OWN_NEWS_EVERY != 0)
+    }
+
+    /// A contact with a source has ended, which either brought all its news or did not.
+    pub fn note_source(&mut self, source: DeviceId, is_drained: bool) {
+        if is_drained || self.peers().all(|peer| peer == source) {
+            self.cut_short.remove(&source);
+        } else {
+            *self.cut_short.entry(source).or_default() += 1;
+        }
     }
 
     pub fn note_stall(&mut self, now: Millis) {

@@ -133,7 +133,7 @@ fn needs_that_no_source_can_serve_do_not_shut_out_the_rest() {
     let mut unasked = Vec::from_iter((0..7).map(has));
     for hour in 0..12 {
         let request = transit.request(DeviceId(99), &log, 1000, Millis::hours(hour)).unwrap();
-        let asked = Vec::from_iter(Relaying::new(request, VersionVector::default()).unwrap().into_needs());
+        let asked = Vec::from_iter(Relaying::new(request, VersionVector::default(), false).unwrap().into_needs());
         assert!(asked.iter().enumerate().all(|(n, need)| !asked[..n].contains(need)), "equal needs are merged");
         unasked.retain(|has| asked.iter().all(|need| need.has != *has));
     }
