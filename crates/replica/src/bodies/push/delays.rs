@@ -5,7 +5,8 @@
 //! worsens while no encounter confirms it, which is how a route that has ended is forgotten.
 //!
 //! That takes weeks, and a camp that changes district ends a route at once. So, as in RIP, a district's entry also follows
-//! the peer that it was learnt from when that peer's has worsened.
+//! the peer that it was learnt from when that peer's has worsened. A phone that has been posted to a far camp would never
+//! take its word back, so a camp learns the way to a district only from a phone that has come before.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,7 @@ use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
+use crate::storage::trailing::Trailing;
 
 /// About how long a body waits for the right vehicle, or in it for the right camp. Measured gaps did no better.
 const HOURS_PER_HAND_OVER: f32 = 10.0;
@@ -26,6 +28,8 @@ const UNKNOWN_CAMP: u8 = 100;
 const UNKNOWN_DISTRICT: u8 = 155;
 /// The nearest goals that are kept. That is enough for the largest district and all the others, in under 2 KB.
 const MAX_GOALS: usize = 384;
+/// A phone has come back if it was first met this long ago. A newcomer has joined the camp by then, and says no more.
+const RETURNS_WITHIN: std::ops::Range<Millis> = Millis::hours(1)..Millis::hours(14 * 24);
 
 // PRoPHETv2's constants, from RFC 6693. A predictability p is kept as -10 ln p "hours", so both rules share one table.
 const PROPHET_ENCOUNTER: f32 = 0.7;
@@ -78,9 +82,16 @@ pub(super) struct Delays {
     aged: Millis,
     /// The district whose camps are in the table.
     district: Option<DistrictId>,
-    /// The peer that each district's entry was learnt from, if that was in this run.
-    #[serde(skip)]
+    sources: Trailing<Sources>,
+}
+
+/// Whose word the districts' entries rest on.
+#[derive(Default, Serialize, Deserialize)]
+struct Sources {
+    /// The peer that each entry was learnt from.
     next_hops: BTreeMap<DistrictId, DeviceId>,
+    /// When each phone from outside the camp was first met.
+    visitors: BTreeMap<DeviceId, Millis>,
 }
 
 /// How an encounter changes the table.
@@ -123,16 +134,34 @@ impl Delays {
         }
     }
 
+    /// Forgets every route if the device has changed district, as a phone does by being taken there.
+    pub fn forget_unless_in(&mut self, district: Option<DistrictId>) {
+        if self.district != district {
+            self.hours.clear();
+        }
+    }
+
+    /// As much of a visiting phone's advert as a camp can count on.
+    pub fn vet_visitor(&mut self, phone: DeviceId, advert: &Advert, now: Millis) -> Advert {
+        let visitors = &mut self.sources.0.get_or_insert_default().visitors;
+        visitors.retain(|_, first_met| now - *first_met < RETURNS_WITHIN.end);
+        let has_returned = RETURNS_WITHIN.contains(&(now - *visitors.entry(phone).or_insert(now)));
+        let mut advert = advert.clone();
+        advert.0.retain(|goal, _| has_returned || matches!(goal, Goal::Camp(_)));
+        advert
+    }
+
     /// Learns from a peer, whose word replaces whatever it has said of districts before.
     pub fn learn_from(&mut self, device: DeviceId, peer: &Advert, is_same_district: bool, rule: Rule) {
-        self.hours.retain(|goal, _| !matches!(goal, Goal::District(it) if self.next_hops.get(it) == Some(&device)));
+        let next_hops = &self.sources.0.get_or_insert_default().next_hops;
+        self.hours.retain(|goal, _| !matches!(goal, Goal::District(it) if next_hops.get(it) == Some(&device)));
         let before = self.hours.clone();
         self.learn(peer, is_same_district, rule);
         for (goal, hours) in &self.hours {
             if let Goal::District(district) = *goal
                 && before.get(goal) != Some(hours)
             {
-                self.next_hops.insert(district, device);
+                self.sources.0.get_or_insert_default().next_hops.insert(district, device);
             }
         }
     }
@@ -226,6 +255,19 @@ mod tests {
         (0..5).for_each(|_| meet(&mut camp, &mut truck));
         let way_out = Advert([(goal, 50)].into());
         assert_eq!([&camp, &truck].map(|it| it.shorter_delay(&way_out, left)), [Some(50); 2]);
+    }
+
+    #[test]
+    fn a_camp_learns_the_way_to_a_district_from_a_walker_but_not_from_a_newcomer() {
+        let (afar, mut camp) = (Advert([(Goal::District(DistrictId(1)), 0)].into()), Delays::default());
+        let knows_a_way = [0, 10, 12 * 60].map(|minutes| {
+            let vetted = camp.vet_visitor(DeviceId(7), &afar, Millis::minutes(minutes));
+            camp.learn_from(DeviceId(7), &vetted, false, Rule::Delay);
+            // A laptop may be switched off between visits.
+            camp = crate::storage::rows::decode(&encode(&camp)).unwrap();
+            !camp.hours.is_empty()
+        });
+        assert_eq!(knows_a_way, [false, false, true]);
     }
 
     #[test]

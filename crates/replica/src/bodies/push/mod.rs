@@ -190,6 +190,9 @@ impl Pushes {
 
     fn advert(&mut self, parts: &Parts) -> Advert {
         let camp = parts.camp_served_by(parts.me.device);
+        if parts.me.role == Role::Handheld {
+            self.delays.forget_unless_in(parts.districts.own());
+        }
         if let Some((map, camp)) = parts.districts.map().zip(camp) {
             self.delays.seed(map, camp, parts.cx.now);
         }
@@ -201,7 +204,9 @@ impl Pushes {
     fn learn(&mut self, parts: &mut Parts, peer: &Peer, advert: &Advert) -> Advert {
         let rule = if matches!(self.policy, PushPolicy::Prophet { .. }) { Rule::Prophet } else { Rule::Delay };
         let (own, is_same_district) = (self.advert(parts), parts.districts.is_home_of(peer));
-        self.delays.learn_from(peer.device, advert, is_same_district, rule);
+        let is_visitor = peer.role == Role::Handheld && !parts.me.role.is_vehicle() && parts.districts.is_divided();
+        let vetted = is_visitor.then(|| self.delays.vet_visitor(peer.device, advert, parts.cx.now));
+        self.delays.learn_from(peer.device, vetted.as_ref().unwrap_or(advert), is_same_district, rule);
         if parts.budget.fits(Use::Notice, 0) {
             parts.cx.disk.save(Table::State, DELAYS, &self.delays);
         }
