@@ -1,6 +1,6 @@
 # News stopped at a full phone where two routes meet
 
-Status: open, partly fixed
+Status: fixed
 
 **How it showed.** Two districts met only at a camp with no laptop. Its hub, a phone, filled and refused segments. In one simulated province, three districts lacked about half the sightings two weeks later.
 
@@ -14,6 +14,7 @@ Status: open, partly fixed
 | A truck took the same delivered bundles at every short pass, ahead of the receipts that would have freed the hub | It declines them, and sends those receipts instead | `short-passes-free-a-full-hub` |
 | In one district, nothing was carried in memory, so a segment of 64 KB never crossed a phone with 52 KB for transit | Any small disk carries segments in memory, and lends idle room to one of the largest size | `segment-outgrows-the-only-hub-between-routes` |
 | A request names four needs, and four that no source could serve could shut out the rest | Equal needs are merged, and the others draw lots | The unit test `needs_that_no_source_can_serve_do_not_shut_out_the_rest` |
+| A hub asked for other peers' segments only after its own news, which filled every pass | After a pass that was too short, it first asks for what its log has had and let go of, in three passes of four | `truck-takes-the-same-bundles-again` |
 
 A segment that the hub refuses or passes over also goes straight into transit, if another peer needs it next.
 
@@ -22,6 +23,12 @@ We also took the bug for one of districts, until the first story failed with its
 
 **Cost.** A busy hub passes over segments sooner, and so has holes sooner. Full devices in a fleet of one district now ask to relay, and we have not measured what that adds to a pass.
 
-**What is left.** A hub whose own backlog outlasts every pass relays little until it has caught up. `open/truck-takes-the-same-bundles-again` sends about 6 MB of summaries through 22 passes of 750 KB.
-It failed while editions sent as much again, and [asking first](../attempts/relay-before-own-news.md) did not mend it. It passed once [cores](../cores.md) had replaced editions, though nothing had mended its cause, and is expected to fail again since [cores go first](../cores-first.md) and [deltas are coded against their link](../priming-the-coder.md). Which of those two undid it has not been traced.
-With editions, the hub in that story also handed the same 380 writes to the border truck at every pass, since its log had holes. That wasted about 630 KB a pass, and has not been measured since.
+**The last cause.** `truck-takes-the-same-bundles-again` sends 6.3 MB of summaries one way and up to 4.6 MB of texts the other, through 22 passes of 750 KB. It passed for a while once [cores](../cores.md) had replaced editions, by luck, and then failed again.
+A trace showed that the hub's log held only about its last 55 of the 481 positions. The border truck missed a few, and could then take nothing. It stayed at position 60 from hour 41 to hour 120, while the hub read all the rest and let it go.
+Everything then had to cross a second time, which the passes had no room for. Now the hub fills the gap first, and later segments cross once for both. The truck has all 481 positions at hour 205 of the story's 254.
+
+[An earlier try](../attempts/relay-before-own-news.md) asked first only after a day without room, and for new segments too. We take the fourth pass for the hub's own news so that a wiped shelter behind it cannot leave its camp stale for weeks, and no run has tested that share.
+
+It has a cost. The hub had its own news at hour 193, where it was 120. The camp's full phones accepted 2,637 of their 3,040 writes, where it was 2,832. Each figure is from one run, in which the hubs also changed at other times.
+
+**Waste that remains.** A truck that has only a bundle's core asks for the segment with the bundle. If the hub has let go of that segment, the truck gets the bundle alone, and does so again at the next pass though it has the bundle in transit. That took 130 KB of one pass.

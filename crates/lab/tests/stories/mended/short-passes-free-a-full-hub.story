@@ -1,5 +1,5 @@
 # A full hub's passes are short. The truck must bring the receipts for what it has delivered, and not take those bundles again.
-# It is `open/truck-takes-the-same-bundles-again`, with three rounds of writes in place of eight.
+# It is `truck-takes-the-same-bundles-again`, with three rounds of writes in place of eight.
 camp mill s0
 camp weir s1
 camp kiln s2

@@ -77,7 +77,9 @@ pub(crate) struct Relaying {
 impl Relaying {
     pub fn new(request: Request, logged: VersionVector, is_early: bool) -> Result<Self, Fault> {
         let is_modest = request.wants.len() <= MAX_WANTS;
-        is_modest.then_some(Self { request, sent: BTreeSet::new(), logged, is_early, is_done: false }).ok_or(Fault::Overloaded)
+        is_modest
+            .then_some(Self { request, sent: BTreeSet::new(), logged, is_early, is_done: false })
+            .ok_or(Fault::Overloaded)
     }
 
     pub fn is_done(&self) -> bool {
