@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-944 are fixed and 50 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
+946 are fixed and 48 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -13,12 +13,11 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [The check of 44 real devices counted a text that had died with its writer](chaos-counts-a-text-that-died.md) (traced, and not a fault of the program in that run)
 - [A camp of 200 that loses its laptop under a backlog takes many minutes to recover](crowd-loses-its-laptop-under-a-backlog.md)
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
-- [An exported text stays on a truck that had carried its core](export-stays-on-a-truck-that-had-its-core.md)
 - [A false claim can make a phone's copy of a busy record differ](false-claim-without-advice.md) (tried)
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
 - [A fetch can bring a subject that is larger than its stated limit](fetch-passes-its-stated-limit.md)
 - [The fleet's password and root key cannot be changed](fleet-password-cannot-be-changed.md)
-- [A record that another district edited was never whole](foreign-edit-is-never-whole-in-a-tidy-run.md)
+- [A record that another district edited was never whole](foreign-edit-is-never-whole-in-a-tidy-run.md) (partly fixed)
 - [A record from another district is proved by its writers only in part](foreign-record-is-proved-only-in-part.md)
 - [With a forger in the camp, a write can be late to reach three disks](forger-delays-a-write.md)
 - [In a full camp, a new write gets too few copies while spare ones have the room](full-camp-makes-too-few-copies.md) (partly fixed)
@@ -32,7 +31,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
 - [A sighting's mark waits for a subject that its writer never showed](mark-waits-for-a-subject-that-was-never-shown.md)
 - [A device that joins at one camp and is set up at another labels its places with the first](moved-handheld-labels-places-with-its-first-camp.md) (partly fixed)
-- [News stopped at a full phone where two routes meet](news-stops-at-a-full-phone-on-a-border.md) (partly fixed)
 - [A device answers nothing while it tries again at a repair that had no room](no-answers-during-a-repair-try.md)
 - [No ruling undoes what a publisher and its witness have forged](no-ruling-undoes-a-forged-edition.md) (partly fixed)
 - [One record that needs advice holds up all of a phone's others](one-record-that-needs-advice-holds-up-a-phone.md)
@@ -295,6 +293,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An export gave news of a protected person that came while it ran](export-misses-news-of-the-withheld.md)
 - [An export names a marked woman as her child's relative](export-names-a-marked-relative.md)
 - [A phone's export was empty, and exited with 0](export-on-a-phone-is-silently-empty.md)
+- [An exported text stays on a truck that had carried its core](export-stays-on-a-truck-that-had-its-core.md)
 - [An export with no token emptied the earlier file](export-with-no-token-empties-the-file.md)
 - [An exported age came back as a date](exported-age-comes-back-as-a-date.md)
 - [A vehicle that heard a camp before it could reach it wasted the pass](failed-dials-waste-the-pass.md)
@@ -495,6 +494,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A report's new place was not announced](new-place-on-a-report-is-no-news.md)
 - [A new version of an imported person made her home her place](new-version-puts-her-home-on-the-kiosk.md)
 - [A newer error became a name](newer-error-is-a-name.md)
+- [News stopped at a full phone where two routes meet](news-stops-at-a-full-phone-on-a-border.md)
 - ["No consent" was read as consent](no-consent-is-consent.md)
 - [A shelter that could start no thread stopped when a truck came](no-new-thread-stops-the-shelter.md)
 - [Just after a start, the desk says that it has no unread messages](no-unread-messages-just-after-a-start.md)
