@@ -855,6 +855,9 @@ impl Replica {
             &self.orphans,
         );
         self.cx.timers.set(Timer::ReviewForks, self.cx.now);
+        for segment in self.waiting.review_deferrals(&mut self.cx, &self.log, &self.membership, self.me.device) {
+            self.store_carried(&segment);
+        }
         self.waiting.note_time(&mut self.cx);
         let around = encounters::surroundings!(self);
         self.encounters.review(&mut self.cx, &mut self.links, around);

@@ -452,7 +452,7 @@ impl Replica {
             }
         }
         // A write that waits here is whole on this disk, and gets its position as soon as any could be given.
-        unheld.retain(|key| !self.waiting.has_unplaced(ledger.awaited[key].0));
+        unheld.retain(|key| !self.waiting.is_due_a_position(ledger.awaited[key].0));
         let is_coming = |&(_, position, writer): &Key| {
             let exchange = self.exchanges.get(&writer).filter(|it| !it.peer_drained && !it.is_paused());
             let is_its_own = self.hub.members.get(&writer).is_some_and(|it| it.device == position.stream.0.device);

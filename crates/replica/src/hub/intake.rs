@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use floodline_disk::Disk;
 use floodline_record::UpdateId;
 
+use super::placed_elsewhere::NEWS_COMES_WITHIN;
 use super::waiting::Wait;
 use super::whole_copies::Progress;
 use crate::bodies::BodyStore;
@@ -127,13 +128,20 @@ impl Replica {
             self.refuse_carry();
             return Ok(false);
         }
+        if self.hub.take_if_stray(from, id, &self.membership, self.me.camp) {
+            if !known {
+                self.waiting.put_stray(&mut *self.cx.disk, handed, self.cx.now + NEWS_COMES_WITHIN);
+            }
+            return Ok(true);
+        }
         if can_place(&self.duty, &self.log, id, &Wait::of(&handed)) {
             self.hub.pass_to_stragglers(&mut self.cx, &self.log, self.duty, &mut self.links, &self.exchanges, &handed);
             self.place(Some(from), handed);
             self.place_waiting();
             return Ok(true);
         }
-        if !known {
+        let is_from_writer = self.hub.link_to(id.writer.device) == Some(from);
+        if !known || (is_from_writer && self.waiting.is_carried(id)) {
             self.waiting.put(&mut *self.cx.disk, handed, None);
             self.hub.whole_copies.prune(|write| self.waiting.has_unplaced(write));
             for to in self.hub.holders_of_waiting(

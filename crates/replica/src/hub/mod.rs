@@ -133,6 +133,8 @@ struct Member {
     gap: Option<Gap>,
     /// Its writes that were refused for lack of room.
     refused: Vec<UpdateId>,
+    /// The waiting writes that it had when it joined, and has been asked for.
+    brought: BTreeSet<UpdateId>,
 }
 
 impl Member {
@@ -158,6 +160,7 @@ impl Member {
             asked: AskedOfWriter::default(),
             gap: None,
             refused: Vec::new(),
+            brought: BTreeSet::new(),
         }
     }
 }

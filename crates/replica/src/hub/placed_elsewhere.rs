@@ -1,41 +1,96 @@
-//! A carried write that another holder has placed first.
+//! A copy of a write that its writer's hub, or another holder, is likely to place first.
 //!
 //! Several devices hold a waiting write, and each further position that it gets is sent to the whole province. When a
 //! segment brings the write, its carrier therefore keeps the body as a bundle of that segment, and does not place it again.
 //! The carrier still holds the write whole, and gives a receipt for it like any other holder.
+//!
+//! A *stray* is such a copy that a phone kept for one camp and has brought to another. When a crew goes home, every one of
+//! its camps gets the same strays, so a hub leaves them for a while to those who had them from their writers.
+//! See journal/strays.md.
 
-use super::Waiting;
-use crate::Millis;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use floodline_fleet::CampId;
+use floodline_record::{DeviceId, UpdateId};
+
+use super::{Hub, Waiting};
 use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::context::Context;
 use crate::custody::holdings::Lane;
 use crate::log::{Log, Segment};
 use crate::membership::Membership;
 use crate::storage::budget::{Budget, Use};
-use crate::storage::rows::encode;
-use crate::version::Span;
+use crate::storage::rows::{encode, fingerprint};
+use crate::timers::Timer;
+use crate::version::{Position, Span};
+use crate::{LinkId, Millis};
 
-/// Time for a core to reach the camp that a write was carried from, and for that camp's segment to come back.
-const SEGMENT_COMES_WITHIN: Millis = Millis::hours(48);
+/// Time for news to cross a province.
+pub(super) const NEWS_COMES_WITHIN: Millis = Millis::hours(48);
+/// The least and the most that a carrier leaves a write that is shown already. The least lets a core reach the camp that the
+/// write came from, and that camp's segment come back.
+const SHOWN_WAITS: (Millis, Millis) = (Millis::hours(4 * 24), Millis::hours(8 * 24));
+/// Deferrals end together at this interval, so that their writes share a segment.
+const DEFERRALS_END_EVERY: Millis = Millis::hours(6);
+
+/// When this device's turn comes to place a write that has just been shown. One position in a district is enough, so
+/// holders take different turns, and the first one's segment relieves the rest.
+pub(super) fn turn_of(device: DeviceId, now: Millis) -> Millis {
+    let (least, most) = SHOWN_WAITS;
+    let latest = now + most - Millis(u64::from_le_bytes(fingerprint(&device)) % (most - least).0);
+    latest - Millis(latest.0 % DEFERRALS_END_EVERY.0)
+}
+
+impl Hub {
+    /// Whether a write that has come is a stray: this member had it before it joined, and its writer is elsewhere, and so
+    /// has another hub to place it.
+    pub(super) fn take_if_stray(
+        &mut self,
+        from: LinkId,
+        write: UpdateId,
+        membership: &Membership,
+        camp: Option<CampId>,
+    ) -> bool {
+        let writer = write.writer.device;
+        self.members.get_mut(&from).is_some_and(|member| member.brought.remove(&write))
+            && membership.is_divided()
+            && self.link_to(writer).is_none()
+            && membership.camp_of(writer) != camp
+    }
+}
 
 impl Waiting {
-    /// Moves the carried writes that are in `segment`, which the log has just taken, into bundles.
-    pub(crate) fn store_carried(
+    /// Frees the writes that have been left long enough. Returns the whole segments that have some of them, and came first.
+    pub(crate) fn review_deferrals(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        membership: &Membership,
+        me: DeviceId,
+    ) -> Vec<Arc<Segment>> {
+        if membership.is_divided() {
+            self.defer_shown(log, turn_of(me, cx.now));
+        }
+        let ended = self.end_deferrals(cx.now);
+        if !ended.is_empty() {
+            cx.timers.set(Timer::Review, cx.now);
+        }
+        let positions = log.positions_of(&*cx.disk, &ended, |_| true).into_iter();
+        let segments = BTreeSet::from_iter(positions.flat_map(|(.., position)| log.segments_in(position.into())));
+        segments.into_iter().filter_map(|(offset, _)| log.contents(&*cx.disk, offset)).collect()
+    }
+
+    /// Moves the carried writes that are in a whole `segment` into bundles. Returns where each now is.
+    pub(super) fn store(
         &mut self,
         cx: &mut Context,
         (log, membership): (&Log, &Membership),
         body_store: &mut BodyStore,
         budget: Budget,
         segment: &Segment,
-    ) {
-        if !membership.is_divided() {
-            return;
-        }
-        // A core earns no receipts, so the write still needs one in this district. But one is enough, and it is
-        // already shown meanwhile.
-        if !segment.cut.is_empty() {
-            return self.defer_shown(log, cx.now + SEGMENT_COMES_WITHIN);
-        }
+    ) -> Vec<(UpdateId, Lane, Position)> {
+        let mut stored = Vec::new();
         let mut moved = 0;
         let carried = segment.entries().filter(|(_, it)| self.is_carried(it.id) && self.has_unplaced(it.id));
         let writes: Vec<_> = carried
@@ -61,10 +116,12 @@ impl Waiting {
                     body_store.store_bundle(&mut *cx.disk, range, &bytes, &bodies, Provenance::Spare, cx.now);
                 }
             }
-            for (_, write) in run {
+            for (n, write) in run {
                 self.remove_duplicate(&mut *cx.disk, write.update.id);
+                stored.push((write.update.id, Lane::of(&write.update), Position { stream: span.stream, n: *n }));
             }
         }
+        stored
     }
 }
 
@@ -107,7 +164,7 @@ mod tests {
             if is_camp_heard {
                 bed.meet(CARRIER, HUB);
             }
-            bed.skip(SEGMENT_COMES_WITHIN + Millis::hours(1));
+            bed.skip(SHOWN_WAITS.1 + Millis::hours(1));
             assert_eq!(placed(&bed), u32::from(!is_camp_heard));
             assert!(bed.devices[CARRIER].waiting.is_empty());
         }

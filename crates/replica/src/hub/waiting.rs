@@ -10,6 +10,7 @@ use floodline_record::{DeviceId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use self::queues::Queues;
+use super::placed_elsewhere::turn_of;
 use super::runs::Runs;
 use super::whole_copies::Progress;
 use crate::bodies::{BodyStore, Bundle, Provenance};
@@ -21,7 +22,7 @@ use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::release::{Grounds, Release, permit};
 use crate::custody::{COPIES, Standing};
 use crate::doubts::Ledger;
-use crate::hub::{Hub, intake};
+use crate::hub::Hub;
 use crate::index::Mentions;
 use crate::link::Links;
 use crate::link::fault::Fault;
@@ -41,6 +42,8 @@ use crate::{LinkId, Millis, Replica};
 const MAX_PASSED_BYTES: u64 = 2 << 20;
 /// So that each part of a list of waiting writes is one message.
 const MAX_LISTED: usize = 1 << 13;
+/// Bounds a hub's memory of what one member has listed.
+const MAX_BROUGHT: usize = 1 << 17;
 /// A write that has waited this long may wait for good, so it spreads to every shelter and vehicle.
 const SPREAD_AFTER: Millis = Millis::hours(24);
 /// In a divided fleet, a phone that has been posted to another district often waits days for the news that it had seen.
@@ -79,8 +82,10 @@ pub(super) struct Wait {
     deliveries: Option<usize>,
     /// How many carriers it has been sent to in this run.
     carriers: usize,
-    /// A core has shown it, so until then it is left for the camp that it came from to place.
+    /// Until then it is left for its writer's hub to place.
     deferred_until: Option<Millis>,
+    /// It was carried here, and has been deferred because the log has it at some position.
+    is_shown: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,6 +111,7 @@ impl Wait {
             deliveries: None,
             carriers: 0,
             deferred_until: None,
+            is_shown: false,
         }
     }
 }
@@ -129,6 +135,11 @@ impl Waiting {
 
     pub fn has_unplaced(&self, id: UpdateId) -> bool {
         self.unplaced_wait(id).is_some()
+    }
+
+    /// Whether the write is here, and is to be placed as soon as its past is.
+    pub(super) fn is_due_a_position(&self, id: UpdateId) -> bool {
+        self.unplaced_wait(id).is_some_and(|wait| wait.deferred_until.is_none())
     }
 
     fn unplaced_wait(&self, id: UpdateId) -> Option<&Wait> {
@@ -234,12 +245,21 @@ impl Waiting {
             self.writes.unplaced(..).for_each(|(id, wait)| self.runs.add(id, wait));
         }
         self.runs.note_change_to_all();
-        if self.writes.end_deferrals(cx.now) {
-            cx.timers.set(Timer::Review, cx.now);
-        }
     }
 
-    /// Defers each carried write that the log has, unless it is deferred already.
+    /// Returns the writes whose deferrals have ended.
+    pub(super) fn end_deferrals(&mut self, now: Millis) -> BTreeSet<UpdateId> {
+        self.writes.end_deferrals(now)
+    }
+
+    /// Keeps a write that a member has brought from another camp. It has had its carriers there.
+    pub(super) fn put_stray(&mut self, disk: &mut dyn Disk, handed: Handed, until: Millis) {
+        let id = handed.write.update.id;
+        self.put(disk, handed, None);
+        self.writes.change(id, |wait| (wait.deliveries, wait.deferred_until) = (Some(COPIES - 1), Some(until)));
+    }
+
+    /// Defers each carried write that the log has. This happens once to a write.
     pub(super) fn defer_shown(&mut self, log: &Log, until: Millis) {
         self.writes.defer_within(log.heads(), until);
     }
@@ -446,6 +466,9 @@ impl Hub {
         for write in writes.extract_if(.., |write| waiting.has_unplaced(*write)) {
             self.whole_copies.note(write, member, Progress::OnItsDisk);
         }
+        if let Some(member) = self.members.get_mut(&member) {
+            member.brought.extend(writes.iter().take(MAX_BROUGHT.saturating_sub(member.brought.len())));
+        }
         if !writes.is_empty() {
             links.send(cx, member, ToMember::Resend(writes));
         }
@@ -539,12 +562,22 @@ impl Replica {
         }
     }
 
-    /// One that cannot be placed yet is not kept, since it will come in its segment after all that it depends on.
-    pub(crate) fn take_overtaker(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
-        if self.log.heads().has(handed.write.update.id) || !intake::can_place_now(&self.duty, &self.log, &handed) {
-            return Ok(());
+    /// Deals with the carried writes that are in `segment`, which the log has.
+    pub(crate) fn store_carried(&mut self, segment: &Segment) {
+        if self.waiting.is_empty() || !self.membership.is_divided() {
+            return;
         }
-        self.take_waiting(from, handed)
+        // A core earns no receipts, so the write may still need a position in this district. It is shown meanwhile.
+        if !segment.cut.is_empty() {
+            return self.waiting.defer_shown(&self.log, turn_of(self.me.device, self.cx.now));
+        }
+        let (budget, logged) = (self.budget(), (&*self.log, &self.membership));
+        for (id, lane, position) in self.waiting.store(&mut self.cx, logged, &mut self.body_store, budget, segment) {
+            // A member that is not told keeps its copy, and lists it again when it next joins.
+            if !self.hub.unreleased.is_ahead_of_keepers() {
+                self.report_placed(None, id, lane, position);
+            }
+        }
     }
 
     pub(crate) fn take_carried(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {

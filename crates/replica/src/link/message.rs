@@ -255,11 +255,11 @@ pub(crate) enum SyncMessage {
     Stale(Box<RefreshRequest>),
     Refresh(Box<(Refresh, Option<crate::member::Missed>)>),
     /// I hold these writes, and lack what they depend on.
-    Unplaced(Vec<UpdateId>),
+    Unplaced(crate::sync::IdRuns),
     /// Of those, I will carry these.
-    WillCarry(Vec<UpdateId>),
-    /// One of those.
-    Carried(Box<Handed>),
+    WillCarry(crate::sync::IdRuns),
+    /// Some of those.
+    Carried(Vec<Handed>),
     /// This write is behind a flood in my log. Place it, if you have all that it depends on.
     Overtaking(Box<Handed>),
     /// Send me your camp's receipts for these streams, now and as they grow.

@@ -7,6 +7,7 @@
 use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::UpdateId;
+use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::districts::Districts;
@@ -20,8 +21,31 @@ use crate::{LinkId, Millis};
 
 /// The peer's summaries may bring what the writes wait for, so they go first, but for no longer than this.
 const SUMMARIES_FIRST: Millis = Millis::seconds(10);
+/// Carried writes are compressed together up to about this size. A cut contact wastes the batch that was on its way.
+const CARRIED_BATCH_BYTES: u64 = 8 << 10;
 /// So that the list is one message.
 const MAX_LISTED: usize = 1 << 14;
+
+/// Ids in the form in which they are listed: the first of each run of one writer's, and how many more follow it.
+/// A waiting backlog is nearly all runs, since a write waits whenever the one before it does.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct IdRuns(Vec<(UpdateId, u16)>);
+
+impl IdRuns {
+    fn of(ids: &[UpdateId]) -> Self {
+        debug_assert!(ids.len() <= MAX_LISTED);
+        let runs = ids.chunk_by(|one, next| one.writer == next.writer && one.seq.checked_add(1) == Some(next.seq));
+        Self(runs.map(|run| (run[0], (run.len() - 1) as u16)).collect())
+    }
+
+    /// No honest peer lists more than [`MAX_LISTED`] at once, so the rest are left out.
+    fn ids(&self) -> Vec<UpdateId> {
+        let run = |&(first, more): &(UpdateId, u16)| {
+            (first.seq..=first.seq.saturating_add(more.into())).map(move |seq| UpdateId { seq, ..first })
+        };
+        self.0.iter().flat_map(run).take(MAX_LISTED).collect()
+    }
+}
 
 impl Exchanges {
     /// A link between hubs lasts, and its peer may have had no room, or no time for them all.
@@ -29,17 +53,24 @@ impl Exchanges {
         self.values_mut().for_each(|exchange| exchange.unplaced_listed = 0);
     }
 
-    pub(super) fn queue_carried(&mut self, waiting: &Waiting, id: LinkId, writes: Vec<UpdateId>) {
-        let writes = waiting.first_few(writes);
+    pub(super) fn queue_carried(&mut self, waiting: &Waiting, id: LinkId, writes: &IdRuns) {
+        let writes = waiting.first_few(writes.ids());
         self.entry(id).and_modify(|exchange| exchange.carried_due.extend(writes));
     }
 
     pub(super) fn next_carried(&mut self, disk: &dyn Disk, waiting: &mut Waiting, id: LinkId) -> Option<Message> {
         let due = &mut self.get_mut(&id)?.carried_due;
-        let mut unplaced = std::iter::from_fn(|| due.pop_first()).filter(|&write| waiting.has_unplaced(write));
-        let handed = unplaced.find_map(|write| waiting.load(disk, write))?;
-        waiting.note_delivered(handed.write.update.id);
-        Some(Message::from(SyncMessage::Carried(Box::new(handed))).packed())
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while bytes < CARRIED_BATCH_BYTES
+            && let Some(write) = due.pop_first()
+        {
+            if let Some(handed) = waiting.has_unplaced(write).then(|| waiting.load(disk, write)).flatten() {
+                waiting.note_delivered(write);
+                bytes += handed.write.bytes();
+                batch.push(handed);
+            }
+        }
+        (!batch.is_empty()).then(|| Message::from(SyncMessage::Carried(batch)).packed())
     }
 
     /// Tells a shelter or a vehicle of the waiting writes that it should carry, and has not been told of.
@@ -61,7 +92,7 @@ impl Exchanges {
         let writes: Vec<_> = waiting.to_be_carried(listed, delivers, districts.is_divided(), cx.elapsed()).collect();
         self.entry(id).and_modify(|exchange| exchange.unplaced_listed = count);
         for part in writes.chunks(MAX_LISTED) {
-            links.send(cx, id, SyncMessage::Unplaced(part.to_vec()));
+            links.send(cx, id, SyncMessage::Unplaced(IdRuns::of(part)));
         }
     }
 }
@@ -73,10 +104,11 @@ pub(super) fn answer_unplaced(
     room: Room,
     links: &mut Links,
     id: LinkId,
-    mut writes: Vec<UpdateId>,
+    listed: &IdRuns,
 ) {
+    let mut writes = listed.ids();
     writes.retain(|&write| !log.heads().has(write) && !waiting.has_unplaced(write));
     if !writes.is_empty() && room != Room::Full {
-        links.send(cx, id, SyncMessage::WillCarry(writes));
+        links.send(cx, id, SyncMessage::WillCarry(IdRuns::of(&writes)));
     }
 }

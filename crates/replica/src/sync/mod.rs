@@ -37,6 +37,7 @@ use floodline_record::UpdateId;
 use self::annexes::Annexes;
 use self::blocked::Unblocking;
 use self::bodies::Loading;
+pub(crate) use self::carrying::IdRuns;
 pub(crate) use self::deltas::PastLinks;
 pub(crate) use self::memory_relay::{MemoryRelay, memory_allowance, segment_allowance};
 pub(crate) use self::pieces::Partials;
@@ -53,6 +54,7 @@ use crate::custody::copies::Copying;
 use crate::districts::Scope;
 use crate::gossip::state::{NoticeKey, Topic, Versions};
 use crate::headquarters::{self, HINT_UNLESS_SEALED_WITHIN, HintsSent};
+use crate::hub::intake::can_place_now;
 use crate::hub::{Waiting, signer};
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, SyncMessage, Urgency};
@@ -811,11 +813,16 @@ impl Replica {
                 self.room,
                 &mut self.links,
                 id,
-                writes,
+                &writes,
             ),
-            SyncMessage::WillCarry(writes) => self.exchanges.queue_carried(&self.waiting, id, writes),
-            SyncMessage::Carried(handed) => self.take_carried(id, *handed)?,
-            SyncMessage::Overtaking(handed) => self.take_overtaker(id, *handed)?,
+            SyncMessage::WillCarry(writes) => self.exchanges.queue_carried(&self.waiting, id, &writes),
+            SyncMessage::Carried(writes) => writes.into_iter().try_for_each(|it| self.take_carried(id, it))?,
+            // One that cannot be placed yet is not kept, since it will come in its segment after all that it depends on.
+            SyncMessage::Overtaking(handed) => {
+                if !self.log.heads().has(handed.write.update.id) && can_place_now(&self.duty, &self.log, &handed) {
+                    self.take_waiting(id, *handed)?;
+                }
+            }
             SyncMessage::WantReceipts(streams) => self.hub.share_receipts(
                 signer!(self),
                 &mut self.cx,
@@ -970,7 +977,8 @@ impl Replica {
                 .next_waiting(&*self.cx.disk, (self.duty, &mut self.hub), &mut self.exchanges, id)
                 .or_else(|| self.next_bulk(id));
         }
-        if !exchange.carried_due.is_empty() {
+        // A carried write takes the room of twenty summaries, and cannot be shown yet. Only a phone's are in enough danger.
+        if !exchange.carried_due.is_empty() && (self.me.role == Role::Handheld || !exchange.ration.is_in_force()) {
             return self.exchanges.next_carried(&*self.cx.disk, &mut self.waiting, id).or_else(|| self.next_bulk(id));
         }
         if !exchange.overtakers.is_empty() {
@@ -993,7 +1001,10 @@ impl Replica {
                 let has_answer = urgency == Some(Urgency::Asked);
                 let is_notices_turn = !has_answer && (is_overdue || self.has_asks_due(id));
                 let notice = if is_notices_turn { self.next_notice(id) } else { None };
-                if let Some(other) = notice.or_else(|| self.next_load(id)) {
+                let other = notice.or_else(|| self.next_load(id));
+                if let Some(other) =
+                    other.or_else(|| self.exchanges.next_carried(&*self.cx.disk, &mut self.waiting, id))
+                {
                     let exchange = self.exchanges.get_mut(&id)?;
                     exchange.ration.spend(exchange.bytes_begun_by(&other));
                     return Some(other);

@@ -651,16 +651,7 @@ impl Replica {
         self.traffic(id).updates += growth.updates.len() as u64;
         self.last_segment.restart(&mut self.cx);
         self.log_grew(growth);
-        if !self.waiting.is_empty() {
-            let budget = self.budget();
-            self.waiting.store_carried(
-                &mut self.cx,
-                (&self.log, &self.membership),
-                &mut self.body_store,
-                budget,
-                segment,
-            );
-        }
+        self.store_carried(segment);
         self.fetch_requests.review_soon(&mut self.cx);
         Ok(true)
     }
@@ -670,12 +661,9 @@ impl Replica {
         let replaces_a_core = !segment.is_core() && self.log.has_core_at(segment.span.end());
         let is_kept = self.keep_again(segment, bytes);
         if is_kept && replaces_a_core {
-            let (budget, (log, membership)) = (self.budget(), (&self.log, &self.membership));
-            let around = Surroundings { log, membership, districts: &self.districts };
+            let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
             self.stays.note_whole(&mut *self.cx.disk, around, self.links.peer(id), segment.span);
-            if !self.waiting.is_empty() {
-                self.waiting.store_carried(&mut self.cx, (log, membership), &mut self.body_store, budget, segment);
-            }
+            self.store_carried(segment);
         }
         is_kept
     }

@@ -21,7 +21,7 @@ pub(super) struct Queues {
     arrivals: BTreeSet<(u64, UpdateId)>,
     /// Those with no position that are not deferred.
     placeable: BTreeSet<UpdateId>,
-    /// Those that were carried here and are not deferred, and those that are, by when that ends.
+    /// Those that were carried here and are not shown yet, and those that are deferred, by when that ends.
     deferrable: BTreeSet<UpdateId>,
     deferred: BTreeSet<(Millis, UpdateId)>,
     #[cfg(test)]
@@ -59,7 +59,7 @@ impl Queues {
         set(&mut self.placed, (!is_unplaced).then_some(id), is_listed);
         set(&mut self.arrivals, is_unplaced.then_some((wait.number, id)), is_listed);
         set(&mut self.placeable, (is_unplaced && !is_deferred).then_some(id), is_listed);
-        set(&mut self.deferrable, (wait.deliveries.is_some() && !is_deferred).then_some(id), is_listed);
+        set(&mut self.deferrable, (wait.deliveries.is_some() && !wait.is_shown).then_some(id), is_listed);
         set(&mut self.deferred, wait.deferred_until.map(|until| (until, id)), is_listed);
     }
 
@@ -119,20 +119,21 @@ impl Queues {
         through_heads(&self.placeable, heads).map(|(id, _)| self.listed(id))
     }
 
-    /// Defers each carried write that is within `heads`, unless it is deferred already.
+    /// Defers each carried write that is within `heads`. This happens once to a write.
     pub fn defer_within(&mut self, heads: &HighWaterMarks, until: Millis) {
         let next = through_heads(&self.deferrable, heads).inspect(|_| self.count_look());
         for (id, _) in Vec::from_iter(next.filter(|&(_, is_within)| is_within)) {
-            self.change(id, |wait| wait.deferred_until = Some(until));
+            self.change(id, |wait| (wait.deferred_until, wait.is_shown) = (Some(until), true));
         }
     }
 
-    /// Returns whether any deferral has ended.
-    pub fn end_deferrals(&mut self, now: Millis) -> bool {
-        let count = self.deferred.len();
+    /// Returns the writes whose deferrals have ended.
+    pub fn end_deferrals(&mut self, now: Millis) -> BTreeSet<UpdateId> {
+        let mut ended = BTreeSet::new();
         while let Some(&(_, id)) = self.deferred.first().filter(|(until, _)| *until <= now) {
             self.change(id, |wait| wait.deferred_until = None);
+            ended.insert(id);
         }
-        self.deferred.len() < count
+        ended
     }
 }
