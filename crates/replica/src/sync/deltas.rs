@@ -37,9 +37,10 @@ impl PastLinks {
         Deltas::new(model_bytes, index.and_then(|index| self.0.remove(index)).unwrap_or_default().1)
     }
 
-    /// Keeps the models where bytes are scarce: after a contact that ended before its summaries did, and on a paced link.
+    /// Keeps the models where bytes are scarce: after a contact that ended before its summaries did, on a paced link, and
+    /// in a divided fleet, where the first pass that is too short can already make a whole district's news late.
     pub(super) fn close(&mut self, role: Role, peer: Option<DeviceId>, exchange: Exchange) {
-        let is_scarce = !exchange.is_drained() || exchange.is_paced();
+        let is_scarce = !exchange.is_drained() || exchange.is_paced() || exchange.ration.was_ever_in_force();
         self.keep(role, peer, exchange.deltas.close(is_scarce));
     }
 

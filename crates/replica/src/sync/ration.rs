@@ -17,6 +17,7 @@ const OVERDUE_SHARE: u64 = 8;
 pub(super) struct Ration {
     share: u64,
     spent: u64,
+    was_ever_in_force: bool,
     is_sending_summaries: bool,
     is_receiving_summaries: bool,
 }
@@ -24,12 +25,21 @@ pub(super) struct Ration {
 impl Ration {
     pub fn new(is_overdue: bool) -> Self {
         let share = if is_overdue { OVERDUE_SHARE } else { SHARE };
-        Self { share, spent: 0, is_sending_summaries: true, is_receiving_summaries: true }
+        Self { share, spent: 0, was_ever_in_force: true, is_sending_summaries: true, is_receiving_summaries: true }
     }
 
     /// For a link on which nothing is rationed.
     pub fn lifted() -> Self {
-        Self { is_sending_summaries: false, is_receiving_summaries: false, ..Self::new(false) }
+        Self {
+            was_ever_in_force: false,
+            is_sending_summaries: false,
+            is_receiving_summaries: false,
+            ..Self::new(false)
+        }
+    }
+
+    pub fn was_ever_in_force(&self) -> bool {
+        self.was_ever_in_force
     }
 
     pub fn is_in_force(&self) -> bool {
