@@ -113,6 +113,11 @@ impl Vouchers {
         self.origin.district
     }
 
+    /// What the core's writers depend on, for a link that sends it in a shorter form.
+    pub(super) fn past_mut(&mut self) -> &mut Seen {
+        &mut self.origin.past
+    }
+
     /// The first voucher's word, given the signature that the core has in place of its hub's.
     pub(super) fn first(&self, signature: Signature) -> Voucher {
         Voucher { district: self.origin.district, device: self.devices[0], signature }

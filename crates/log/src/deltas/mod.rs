@@ -6,6 +6,7 @@
 //! segment that decodes alone, and verifies that as usual. See journal/priming-the-coder.md.
 
 mod model;
+mod names;
 mod receiving;
 mod sending;
 #[cfg(test)]

@@ -5,24 +5,24 @@ use std::sync::Arc;
 
 use floodline_context::Checks;
 use floodline_context::rows::{decode, encode};
-use floodline_context::version::{Position, Span, Stream, VersionVector};
+use floodline_context::version::{Span, Stream, VersionVector};
 use floodline_fleet::Signature;
 use floodline_record::{Coder, Digests, Update, Writer, unpack};
 use serde::{Deserialize, Serialize};
 
+use super::names::{Names, Shortened};
 use crate::segment::Runs;
 use crate::signed_past::WriterSignature;
 use crate::{Chain, Form, PreviousHash, Proof, Sealed, Segment};
 
-/// About what it takes to remember the end of one writer's chain, and one stream.
-const TIE_BYTES: usize = 40;
+/// About what it takes to remember one writer's name or the end of its chain, and one stream.
+const WRITER_BYTES: usize = 40;
 const STREAM_BYTES: usize = 80;
 
 /// A [`Sealed`] without its span, and without what the model predicts.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Abridged {
-    /// The needs in streams that the model knows: each stream's number, and the distance from where it was last named.
-    known_needs: Vec<(u32, i32)>,
+    known_needs: Shortened,
     other_needs: VersionVector,
     /// Missing if it is the head of the stream's last core.
     pub before: Option<Chain>,
@@ -32,12 +32,9 @@ pub(super) struct Abridged {
     other_runs: Vec<Proof>,
     #[serde(with = "serde_bytes")]
     packed: Vec<u8>,
+    /// The entries of a core's past that its `form` leaves out: streams, and then writers.
+    known_past: (Shortened, Shortened),
     form: Form,
-}
-
-struct KnownStream {
-    last_named: Position,
-    head: Option<Chain>,
 }
 
 #[derive(Default)]
@@ -45,8 +42,10 @@ pub(super) struct Model {
     coder: Coder,
     /// The head of each writer's hash chain.
     ties: BTreeMap<Writer, PreviousHash>,
-    streams: Vec<KnownStream>,
-    stream_numbers: BTreeMap<Stream, u32>,
+    streams: Names<Stream>,
+    writers: Names<Writer>,
+    /// The head of each stream's chain, if its last segment was a core.
+    heads: BTreeMap<Stream, Chain>,
     peak_bytes: usize,
 }
 
@@ -63,6 +62,7 @@ impl Model {
         let ((sealed, _), mut model) = (codable(stored)?, Self::default());
         let updates = model.coder.decode(&sealed.packed).ok()?;
         model.follow_runs(&sealed.form, &updates, |number, _| Some(sealed.runs.get(number as usize)?.before))?;
+        model.note_writers(&updates);
         model.note(&sealed);
         Some(model)
     }
@@ -81,6 +81,7 @@ impl Model {
         let packed = self.coder.encode(updates.iter().copied(), digests);
 
         let (mut tied_runs, mut other_runs) = (Vec::new(), Vec::new());
+        self.note_writers(updates.iter().copied());
         self.follow_runs(&sealed.form, updates, |number, expected| {
             let run = sealed.runs.get(number as usize)?;
             if expected == Some(run.before) {
@@ -91,26 +92,43 @@ impl Model {
             Some(run.before)
         })?;
 
-        let (mut known_needs, mut other_needs) = (Vec::new(), sealed.needs.clone());
-        other_needs.retain(|stream, n| {
-            let number = self.stream_numbers.get(&stream).filter(|_| n > 0);
-            let distance = |&number: &u32| (number, n.wrapping_sub(self.streams[number as usize].last_named.n) as i32);
-            known_needs.extend(number.map(distance));
-            number.is_none()
-        });
-        // The receiver would blame this device for any odd vector that a hub has signed, and that did not come back the same.
-        self.needs(&known_needs, other_needs.clone()).filter(|needs| encode(needs) == encode(&sealed.needs))?;
+        let (mut other_needs, mut form, mut known_past) =
+            (sealed.needs.clone(), sealed.form.clone(), Default::default());
+        let known_needs = self.streams.shorten(&mut other_needs)?;
+        if let Form::Core(vouchers) = &mut form {
+            let past = vouchers.past_mut();
+            known_past = (self.streams.shorten(&mut past.base)?, self.writers.shorten(&mut past.updates)?);
+        }
 
         let before = Some(sealed.proof.before).filter(|&before| self.head_of(sealed.span.stream) != Some(before));
         self.note(&sealed);
-        let Sealed { proof: Proof { signature, .. }, form, .. } = sealed;
-        Some(encode(&Abridged { known_needs, other_needs, before, signature, tied_runs, other_runs, packed, form }))
+        let signature = sealed.proof.signature;
+        Some(encode(&Abridged {
+            known_needs,
+            other_needs,
+            before,
+            signature,
+            tied_runs,
+            other_runs,
+            packed,
+            known_past,
+            form,
+        }))
     }
 
     /// Undoes [`Self::abridge`], except that the segment's updates stay packed by this model. It is safe on any bytes.
     pub fn expand(&mut self, span: Span, abridged: &[u8]) -> Option<(Sealed, Vec<Update>)> {
-        let Abridged { known_needs, other_needs, before, signature, tied_runs, other_runs, packed, form } =
-            decode(abridged)?;
+        let Abridged {
+            known_needs,
+            other_needs: mut needs,
+            before,
+            signature,
+            tied_runs,
+            other_runs,
+            packed,
+            known_past,
+            mut form,
+        } = decode(abridged)?;
         let updates = self.coder.decode(&packed).ok().filter(|updates| span.length() == Some(updates.len()))?;
         let (mut runs, mut tied, mut others) = (Vec::new(), tied_runs.into_iter().peekable(), other_runs.into_iter());
         self.follow_runs(&form, &updates, |number, expected| {
@@ -121,39 +139,35 @@ impl Model {
             runs.last().map(|run| run.before)
         })?;
         let proof = Proof { before: before.or(self.head_of(span.stream))?, signature };
-        let sealed = Sealed { span, needs: self.needs(&known_needs, other_needs)?, proof, runs, packed, form };
+        self.note_writers(&updates);
+        self.streams.restore(&known_needs, &mut needs)?;
+        if let Form::Core(vouchers) = &mut form {
+            self.streams.restore(&known_past.0, &mut vouchers.past_mut().base)?;
+            self.writers.restore(&known_past.1, &mut vouchers.past_mut().updates)?;
+        }
+        let sealed = Sealed { span, needs, proof, runs, packed, form };
         self.note(&sealed);
         Some((sealed, updates))
     }
 
-    fn needs(&self, known: &[(u32, i32)], mut needs: VersionVector) -> Option<VersionVector> {
-        let position = |&(number, distance): &(u32, i32)| {
-            let Position { stream, n } = self.streams.get(number as usize)?.last_named;
-            Some((stream, n.wrapping_add_signed(distance)))
-        };
-        needs.merge(&known.iter().map(position).collect::<Option<_>>()?);
-        Some(needs)
+    fn head_of(&self, stream: Stream) -> Option<Chain> {
+        self.heads.get(&stream).copied()
     }
 
-    fn head_of(&self, stream: Stream) -> Option<Chain> {
-        self.streams[*self.stream_numbers.get(&stream)? as usize].head
+    fn note_writers<'a>(&mut self, updates: impl IntoIterator<Item = &'a Update>) {
+        updates.into_iter().for_each(|update| self.writers.note(update.id.writer, update.id.seq));
     }
 
     /// Learns the positions that a segment names, once its updates have been coded.
     fn note(&mut self, sealed: &Sealed) {
-        sealed.needs.iter().for_each(|(stream, n)| _ = self.name(Position { stream, n }));
-        self.name(sealed.span.end()).head = if let Form::Core(it) = &sealed.form { Some(it.head()) } else { None };
-        let bytes = self.coder.bytes() + TIE_BYTES * self.ties.len() + STREAM_BYTES * self.streams.len();
-        self.peak_bytes = self.peak_bytes.max(bytes);
-    }
-
-    fn name(&mut self, position: Position) -> &mut KnownStream {
-        let number = *self.stream_numbers.entry(position.stream).or_insert(self.streams.len() as u32) as usize;
-        if number == self.streams.len() {
-            self.streams.push(KnownStream { last_named: position, head: None });
-        }
-        self.streams[number].last_named = position;
-        &mut self.streams[number]
+        let Span { stream, last, .. } = sealed.span;
+        sealed.needs.iter().chain([(stream, last)]).for_each(|(stream, n)| self.streams.note(stream, n));
+        match &sealed.form {
+            Form::Core(vouchers) => self.heads.insert(stream, vouchers.head()),
+            _ => self.heads.remove(&stream),
+        };
+        let names = WRITER_BYTES * (self.ties.len() + self.writers.len()) + STREAM_BYTES * self.streams.len();
+        self.peak_bytes = self.peak_bytes.max(self.coder.bytes() + names);
     }
 
     /// Extends each writer's hash chain. `start` is given each run's number and the end of its writer's last run, and returns
