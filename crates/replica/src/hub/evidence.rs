@@ -461,7 +461,10 @@ impl Replica {
         if unheld.extract_if(.., is_coming).count() > 0 {
             self.cx.timers.set(Timer::Roundup, self.cx.now + ROUNDUP_DELAY);
         }
+        let is_from_afar = |key: &&Key| self.membership.camp_of(key.1.stream.0.device) != self.me.camp;
+        let brought = Vec::from_iter(unheld.iter().filter(is_from_afar).map(|key| (key.2, ledger.awaited[key].0)));
         let unheld = ledger.held_at_no_position(&unheld);
+        brought.into_iter().for_each(|(member, write)| self.hub.note_brought(member, write));
         self.entrusted.note_roundup(&mut self.cx, &entrusted);
         let mut resends = BTreeMap::<_, Vec<_>>::new();
         unheld.into_iter().for_each(|(id, writer)| resends.entry(writer).or_default().push(id));

@@ -133,7 +133,7 @@ struct Member {
     gap: Option<Gap>,
     /// Its writes that were refused for lack of room.
     refused: Vec<UpdateId>,
-    /// The waiting writes that it had when it joined, and has been asked for.
+    /// Other devices' writes that it has from elsewhere, and has been asked for.
     brought: BTreeSet<UpdateId>,
 }
 

@@ -31,6 +31,8 @@ pub(super) const NEWS_COMES_WITHIN: Millis = Millis::hours(48);
 /// The least and the most that a carrier leaves a write that is shown already. The least lets a core reach the camp that the
 /// write came from, and that camp's segment come back.
 const SHOWN_WAITS: (Millis, Millis) = (Millis::hours(4 * 24), Millis::hours(8 * 24));
+/// Bounds a hub's memory of what one member has brought.
+const MAX_BROUGHT: usize = 1 << 17;
 /// Deferrals end together at this interval, so that their writes share a segment.
 const DEFERRALS_END_EVERY: Millis = Millis::hours(6);
 
@@ -43,7 +45,16 @@ pub(super) fn turn_of(device: DeviceId, now: Millis) -> Millis {
 }
 
 impl Hub {
-    /// Whether a write that has come is a stray: this member had it before it joined, and its writer is elsewhere, and so
+    /// A member is being asked for a write that it did not get from this hub: one that it listed as waiting when it joined,
+    /// or one whose position another camp gave.
+    pub(super) fn note_brought(&mut self, member: LinkId, write: UpdateId) {
+        let member = self.members.get_mut(&member).filter(|it| it.device != write.writer.device);
+        if let Some(member) = member.filter(|it| it.brought.len() < MAX_BROUGHT) {
+            member.brought.insert(write);
+        }
+    }
+
+    /// Whether a write that has come is a stray: this member has brought it, and its writer is elsewhere, and so
     /// has another hub to place it.
     pub(super) fn take_if_stray(
         &mut self,

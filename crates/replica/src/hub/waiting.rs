@@ -42,8 +42,6 @@ use crate::{LinkId, Millis, Replica};
 const MAX_PASSED_BYTES: u64 = 2 << 20;
 /// So that each part of a list of waiting writes is one message.
 const MAX_LISTED: usize = 1 << 13;
-/// Bounds a hub's memory of what one member has listed.
-const MAX_BROUGHT: usize = 1 << 17;
 /// A write that has waited this long may wait for good, so it spreads to every shelter and vehicle.
 const SPREAD_AFTER: Millis = Millis::hours(24);
 /// In a divided fleet, a phone that has been posted to another district often waits days for the news that it had seen.
@@ -466,9 +464,7 @@ impl Hub {
         for write in writes.extract_if(.., |write| waiting.has_unplaced(*write)) {
             self.whole_copies.note(write, member, Progress::OnItsDisk);
         }
-        if let Some(member) = self.members.get_mut(&member) {
-            member.brought.extend(writes.iter().take(MAX_BROUGHT.saturating_sub(member.brought.len())));
-        }
+        writes.iter().for_each(|&write| self.note_brought(member, write));
         if !writes.is_empty() {
             links.send(cx, member, ToMember::Resend(writes));
         }
