@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use floodline_disk::Disk;
 use floodline_record::UpdateId;
 
-use super::placed_elsewhere::NEWS_COMES_WITHIN;
+use super::placed_elsewhere::turn_of;
 use super::waiting::Wait;
 use super::whole_copies::Progress;
 use crate::bodies::BodyStore;
@@ -130,7 +130,7 @@ impl Replica {
         }
         if self.hub.take_if_stray(from, id, &self.membership, self.me.camp) {
             if !known {
-                self.waiting.put_stray(&mut *self.cx.disk, handed, self.cx.now + NEWS_COMES_WITHIN);
+                self.waiting.put_stray(&mut *self.cx.disk, handed, turn_of(self.me.device, self.cx.now));
             }
             return Ok(true);
         }

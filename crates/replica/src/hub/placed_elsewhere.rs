@@ -26,20 +26,18 @@ use crate::timers::Timer;
 use crate::version::{Position, Span};
 use crate::{LinkId, Millis};
 
-/// Time for news to cross a province.
-pub(super) const NEWS_COMES_WITHIN: Millis = Millis::hours(48);
-/// The least and the most that a carrier leaves a write that is shown already. The least lets a core reach the camp that the
-/// write came from, and that camp's segment come back.
-const SHOWN_WAITS: (Millis, Millis) = (Millis::hours(4 * 24), Millis::hours(8 * 24));
+/// The least and the most that a holder leaves a stray, or a carried write that is shown already. The least lets the write's
+/// past reach its writer's hub, and that hub's segment come back, across a province whose passes are full.
+const DEFERRAL: (Millis, Millis) = (Millis::hours(4 * 24), Millis::hours(8 * 24));
 /// Bounds a hub's memory of what one member has brought.
 const MAX_BROUGHT: usize = 1 << 17;
 /// Deferrals end together at this interval, so that their writes share a segment.
 const DEFERRALS_END_EVERY: Millis = Millis::hours(6);
 
-/// When this device's turn comes to place a write that has just been shown. One position in a district is enough, so
+/// When this device's turn comes to place a write that it defers now. One position in a district is enough, so
 /// holders take different turns, and the first one's segment relieves the rest.
 pub(super) fn turn_of(device: DeviceId, now: Millis) -> Millis {
-    let (least, most) = SHOWN_WAITS;
+    let (least, most) = DEFERRAL;
     let latest = now + most - Millis(u64::from_le_bytes(fingerprint(&device)) % (most - least).0);
     latest - Millis(latest.0 % DEFERRALS_END_EVERY.0)
 }
@@ -175,7 +173,7 @@ mod tests {
             if is_camp_heard {
                 bed.meet(CARRIER, HUB);
             }
-            bed.skip(SHOWN_WAITS.1 + Millis::hours(1));
+            bed.skip(DEFERRAL.1 + Millis::hours(1));
             assert_eq!(placed(&bed), u32::from(!is_camp_heard));
             assert!(bed.devices[CARRIER].waiting.is_empty());
         }

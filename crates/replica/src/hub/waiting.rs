@@ -82,8 +82,8 @@ pub(super) struct Wait {
     carriers: usize,
     /// Until then it is left for its writer's hub to place.
     deferred_until: Option<Millis>,
-    /// It was carried here, and has been deferred because the log has it at some position.
-    is_shown: bool,
+    /// No write is deferred twice.
+    was_deferred: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -109,7 +109,7 @@ impl Wait {
             deliveries: None,
             carriers: 0,
             deferred_until: None,
-            is_shown: false,
+            was_deferred: false,
         }
     }
 }
@@ -254,7 +254,10 @@ impl Waiting {
     pub(super) fn put_stray(&mut self, disk: &mut dyn Disk, handed: Handed, until: Millis) {
         let id = handed.write.update.id;
         self.put(disk, handed, None);
-        self.writes.change(id, |wait| (wait.deliveries, wait.deferred_until) = (Some(COPIES - 1), Some(until)));
+        self.writes.change(id, |wait| {
+            wait.deliveries = Some(COPIES - 1);
+            (wait.deferred_until, wait.was_deferred) = (Some(until), true);
+        });
     }
 
     /// Defers each carried write that the log has. This happens once to a write.

@@ -21,7 +21,7 @@ pub(super) struct Queues {
     arrivals: BTreeSet<(u64, UpdateId)>,
     /// Those with no position that are not deferred.
     placeable: BTreeSet<UpdateId>,
-    /// Those that were carried here and are not shown yet, and those that are deferred, by when that ends.
+    /// Those that were carried here and have never been deferred, and those that are deferred, by when that ends.
     deferrable: BTreeSet<UpdateId>,
     deferred: BTreeSet<(Millis, UpdateId)>,
     #[cfg(test)]
@@ -59,7 +59,7 @@ impl Queues {
         set(&mut self.placed, (!is_unplaced).then_some(id), is_listed);
         set(&mut self.arrivals, is_unplaced.then_some((wait.number, id)), is_listed);
         set(&mut self.placeable, (is_unplaced && !is_deferred).then_some(id), is_listed);
-        set(&mut self.deferrable, (wait.deliveries.is_some() && !wait.is_shown).then_some(id), is_listed);
+        set(&mut self.deferrable, (wait.deliveries.is_some() && !wait.was_deferred).then_some(id), is_listed);
         set(&mut self.deferred, wait.deferred_until.map(|until| (until, id)), is_listed);
     }
 
@@ -123,7 +123,7 @@ impl Queues {
     pub fn defer_within(&mut self, heads: &HighWaterMarks, until: Millis) {
         let next = through_heads(&self.deferrable, heads).inspect(|_| self.count_look());
         for (id, _) in Vec::from_iter(next.filter(|&(_, is_within)| is_within)) {
-            self.change(id, |wait| (wait.deferred_until, wait.is_shown) = (Some(until), true));
+            self.change(id, |wait| (wait.deferred_until, wait.was_deferred) = (Some(until), true));
         }
     }
 
