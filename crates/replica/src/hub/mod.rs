@@ -133,8 +133,7 @@ struct Member {
     gap: Option<Gap>,
     /// Its writes that were refused for lack of room.
     refused: Vec<UpdateId>,
-    /// Other devices' writes that it has from elsewhere, and has been asked for.
-    brought: BTreeSet<UpdateId>,
+    brought: placed_elsewhere::Brought,
 }
 
 impl Member {
@@ -160,7 +159,7 @@ impl Member {
             asked: AskedOfWriter::default(),
             gap: None,
             refused: Vec::new(),
-            brought: BTreeSet::new(),
+            brought: Default::default(),
         }
     }
 }

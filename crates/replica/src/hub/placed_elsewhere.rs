@@ -26,20 +26,31 @@ use crate::timers::Timer;
 use crate::version::{Position, Span};
 use crate::{LinkId, Millis};
 
-/// The least and the most that a holder leaves a stray, or a carried write that is shown already. The least lets the write's
-/// past reach its writer's hub, and that hub's segment come back, across a province whose passes are full.
-const DEFERRAL: (Millis, Millis) = (Millis::hours(4 * 24), Millis::hours(8 * 24));
+/// Time for a core to reach the camp that a write was carried from, and for that camp's segment to come back.
+const SEGMENT_COMES_WITHIN: Millis = Millis::hours(48);
+/// Placing this many writes again costs every link of the province about a kilobyte, which is less than a long wait may.
+const FEW_WRITES: usize = 64;
+/// The least and the most that a holder leaves more than a few. Such a backlog fills passes, and so makes all news slower.
+const LONG_DEFERRAL: (Millis, Millis) = (Millis::hours(4 * 24), Millis::hours(8 * 24));
 /// Bounds a hub's memory of what one member has brought.
 const MAX_BROUGHT: usize = 1 << 17;
 /// Deferrals end together at this interval, so that their writes share a segment.
 const DEFERRALS_END_EVERY: Millis = Millis::hours(6);
 
-/// When this device's turn comes to place a write that it defers now. One position in a district is enough, so
+/// When this device's turn comes to place a backlog that it defers now. One position in a district is enough, so
 /// holders take different turns, and the first one's segment relieves the rest.
 pub(super) fn turn_of(device: DeviceId, now: Millis) -> Millis {
-    let (least, most) = DEFERRAL;
+    let (least, most) = LONG_DEFERRAL;
     let latest = now + most - Millis(u64::from_le_bytes(fingerprint(&device)) % (most - least).0);
     latest - Millis(latest.0 % DEFERRALS_END_EVERY.0)
+}
+
+/// Other devices' writes that a member has from elsewhere, and has been asked for.
+#[derive(Default)]
+pub(super) struct Brought {
+    due: BTreeSet<UpdateId>,
+    /// With those that have come.
+    count: usize,
 }
 
 impl Hub {
@@ -47,12 +58,12 @@ impl Hub {
     /// or one whose position another camp gave.
     pub(super) fn note_brought(&mut self, member: LinkId, write: UpdateId) {
         let member = self.members.get_mut(&member).filter(|it| it.device != write.writer.device);
-        if let Some(member) = member.filter(|it| it.brought.len() < MAX_BROUGHT) {
-            member.brought.insert(write);
+        if let Some(brought) = member.map(|it| &mut it.brought).filter(|it| it.due.len() < MAX_BROUGHT) {
+            brought.count += usize::from(brought.due.insert(write));
         }
     }
 
-    /// Whether a write that has come is a stray: this member has brought it, and its writer is elsewhere, and so
+    /// Whether a write that has come is a stray: this member has brought it among many, and its writer is elsewhere, and so
     /// has another hub to place it.
     pub(super) fn take_if_stray(
         &mut self,
@@ -62,7 +73,7 @@ impl Hub {
         camp: Option<CampId>,
     ) -> bool {
         let writer = write.writer.device;
-        self.members.get_mut(&from).is_some_and(|member| member.brought.remove(&write))
+        self.members.get_mut(&from).is_some_and(|it| it.brought.due.remove(&write) && it.brought.count > FEW_WRITES)
             && membership.is_divided()
             && self.link_to(writer).is_none()
             && membership.camp_of(writer) != camp
@@ -70,6 +81,11 @@ impl Hub {
 }
 
 impl Waiting {
+    /// Until when this device leaves a carried write that it finds shown now.
+    pub(super) fn end_of_deferral(&self, me: DeviceId, now: Millis) -> Millis {
+        if self.len() > FEW_WRITES { turn_of(me, now) } else { now + SEGMENT_COMES_WITHIN }
+    }
+
     /// Frees the writes that have been left long enough. Returns the whole segments that have some of them, and came first.
     pub(crate) fn review_deferrals(
         &mut self,
@@ -79,7 +95,7 @@ impl Waiting {
         me: DeviceId,
     ) -> Vec<Arc<Segment>> {
         if membership.is_divided() {
-            self.defer_shown(log, turn_of(me, cx.now));
+            self.defer_shown(log, self.end_of_deferral(me, cx.now));
         }
         let ended = self.end_deferrals(cx.now);
         if !ended.is_empty() {
@@ -141,12 +157,54 @@ mod tests {
 
     use super::*;
     use crate::link::LOCAL;
+    use crate::log::Handed;
     use crate::testbed::{Testbed, noise};
 
     const PHONE: usize = 0;
     const HUB: usize = 1;
     const CARRIER: usize = 2;
     const OTHER_TRUCK: usize = 3;
+
+    /// A shelter that has a writer's first write is joined by a phone that holds `count` later ones.
+    fn joined_by_a_holder_of(count: usize) -> (Testbed, Vec<Handed>) {
+        const WRITER: usize = 2;
+        let mut bed = Testbed::divided(&[(Handheld, Some(0)), (Shelter, Some(0)), (Handheld, Some(1))]);
+        bed.create(WRITER, json!({"status": "missing"}));
+        bed.meet(HUB, WRITER);
+        let writes = Vec::from_iter((0..count).map(|age| bed.create(WRITER, json!({"age": age}))));
+        let writer = bed.devices.pop().unwrap();
+        let writes = Vec::from_iter(writes.iter().map(|&id| writer.outbox.handed(&*writer.cx.disk, id).unwrap()));
+        writes.iter().for_each(|handed| bed.devices[PHONE].take_waiting(LOCAL, handed.clone()).unwrap());
+        bed.gather();
+        bed.wait(Millis::minutes(3));
+        (bed, writes)
+    }
+
+    fn count_placed(bed: &Testbed) -> usize {
+        bed.devices[HUB].log.vector().get(bed.devices[HUB].stream) as usize
+    }
+
+    #[test]
+    fn a_hub_places_a_few_writes_that_a_phone_has_brought_at_once() {
+        assert_eq!(count_placed(&joined_by_a_holder_of(FEW_WRITES).0), FEW_WRITES);
+    }
+
+    #[test]
+    fn a_hub_keeps_many_strays_and_places_them_when_its_turn_comes() {
+        let (mut bed, writes) = joined_by_a_holder_of(FEW_WRITES + 1);
+        assert!(writes.iter().all(|it| bed.devices[HUB].waiting.has_unplaced(it.write.update.id)));
+        bed.scatter();
+        bed.skip(LONG_DEFERRAL.0 - DEFERRALS_END_EVERY - Millis::hours(1));
+        assert_eq!(count_placed(&bed), 0);
+        bed.skip(LONG_DEFERRAL.1 - LONG_DEFERRAL.0 + DEFERRALS_END_EVERY + Millis::hours(2));
+        assert_eq!(count_placed(&bed), writes.len());
+    }
+
+    #[test]
+    fn holders_take_different_turns() {
+        let turns = BTreeSet::from_iter((1..=8).map(|device| turn_of(DeviceId(device), Millis(0))));
+        assert!(turns.len() > 4, "{turns:?}");
+    }
 
     #[test]
     fn a_carried_write_that_a_core_shows_is_placed_again_only_if_its_camp_stays_silent() {
@@ -173,7 +231,7 @@ mod tests {
             if is_camp_heard {
                 bed.meet(CARRIER, HUB);
             }
-            bed.skip(DEFERRAL.1 + Millis::hours(1));
+            bed.skip(SEGMENT_COMES_WITHIN + Millis::hours(1));
             assert_eq!(placed(&bed), u32::from(!is_camp_heard));
             assert!(bed.devices[CARRIER].waiting.is_empty());
         }

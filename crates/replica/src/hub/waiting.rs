@@ -10,7 +10,6 @@ use floodline_record::{DeviceId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use self::queues::Queues;
-use super::placed_elsewhere::turn_of;
 use super::runs::Runs;
 use super::whole_copies::Progress;
 use crate::bodies::{BodyStore, Bundle, Provenance};
@@ -142,6 +141,10 @@ impl Waiting {
 
     fn unplaced_wait(&self, id: UpdateId) -> Option<&Wait> {
         self.writes.get(id).filter(|wait| wait.position.is_none())
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.writes.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -569,7 +572,8 @@ impl Replica {
         }
         // A core earns no receipts, so the write may still need a position in this district. It is shown meanwhile.
         if !segment.cut.is_empty() {
-            return self.waiting.defer_shown(&self.log, turn_of(self.me.device, self.cx.now));
+            let until = self.waiting.end_of_deferral(self.me.device, self.cx.now);
+            return self.waiting.defer_shown(&self.log, until);
         }
         let (budget, logged) = (self.budget(), (&*self.log, &self.membership));
         for (id, lane, position) in self.waiting.store(&mut self.cx, logged, &mut self.body_store, budget, segment) {

@@ -112,3 +112,27 @@ pub(super) fn answer_unplaced(
         links.send(cx, id, SyncMessage::WillCarry(IdRuns::of(&writes)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use floodline_record::{DeviceId, Writer};
+
+    use super::*;
+
+    fn id(device: u32, seq: u32) -> UpdateId {
+        UpdateId { writer: Writer { device: DeviceId(device), incarnation: 7 }, seq }
+    }
+
+    #[test]
+    fn a_list_takes_one_entry_for_each_run_and_comes_back_the_same() {
+        let ids = Vec::from_iter((1..=9000).map(|seq| id(1, seq)).chain([id(1, 9002), id(2, 9003), id(2, u32::MAX)]));
+        let runs = IdRuns::of(&ids);
+        assert_eq!((runs.0.len(), runs.ids()), (4, ids));
+    }
+
+    #[test]
+    fn a_short_list_cannot_stand_for_more_ids_than_an_honest_one() {
+        assert_eq!(IdRuns(vec![(id(1, 1), u16::MAX); 1000]).ids().len(), MAX_LISTED);
+        assert_eq!(IdRuns(vec![(id(1, u32::MAX), u16::MAX)]).ids(), [id(1, u32::MAX)]);
+    }
+}

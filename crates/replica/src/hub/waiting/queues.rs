@@ -86,6 +86,10 @@ impl Queues {
         self.looks.set(self.looks.get() + 1);
     }
 
+    pub fn len(&self) -> usize {
+        self.writes.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.writes.is_empty()
     }
