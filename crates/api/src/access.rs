@@ -1,4 +1,4 @@
-//! What a client may be allowed to do, and the one table of what each scope allows.
+//! What a caller may be allowed to do, and the one table of what each token's scope and each staff role allows.
 
 use std::fmt;
 use std::str::FromStr;
@@ -18,11 +18,17 @@ pub enum Permission {
     Read,
     /// Make, edit and release records.
     Write,
-    /// Everything else, such as rulings, drives, imports and staff accounts.
+    /// Open the pages that the public can, such as the kiosk and the sign-in form.
+    Browse,
+    /// Use the pages for searching and logging. Without `Casework`, they leave out whoever "do not disclose" covers.
+    Assist,
+    /// See everybody on the pages, judge matches, edit, print and import.
+    Casework,
+    /// Everything else, such as rulings, erasures, drives and staff accounts.
     Administer,
 }
 
-/// What a token is for.
+/// What a token is for, or the role of a staff account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AccessScope {
@@ -31,11 +37,24 @@ pub enum AccessScope {
     Export,
     Read,
     Write,
+    Volunteer,
+    Caseworker,
     Admin,
 }
 
 impl AccessScope {
-    pub const ALL: [Self; 6] = [Self::Metrics, Self::Search, Self::Export, Self::Read, Self::Write, Self::Admin];
+    pub const ALL: [Self; 8] = [
+        Self::Metrics,
+        Self::Search,
+        Self::Export,
+        Self::Read,
+        Self::Write,
+        Self::Volunteer,
+        Self::Caseworker,
+        Self::Admin,
+    ];
+    /// The scopes that a staff account can have.
+    pub const ROLES: [Self; 3] = [Self::Volunteer, Self::Caseworker, Self::Admin];
 
     fn row(self) -> (&'static str, &'static [Permission]) {
         use Permission::*;
@@ -45,7 +64,13 @@ impl AccessScope {
             Self::Export => ("export", &[Export]),
             Self::Read => ("read", &[Monitor, SearchAsThePublic, Export, Read]),
             Self::Write => ("write", &[Monitor, SearchAsThePublic, Export, Read, Write]),
-            Self::Admin => ("admin", &[Monitor, SearchAsThePublic, Export, Read, Write, Administer]),
+            Self::Volunteer => ("volunteer", &[Monitor, SearchAsThePublic, Browse, Assist]),
+            Self::Caseworker => {
+                ("caseworker", &[Monitor, SearchAsThePublic, Export, Read, Write, Browse, Assist, Casework])
+            }
+            Self::Admin => {
+                ("admin", &[Monitor, SearchAsThePublic, Export, Read, Write, Browse, Assist, Casework, Administer])
+            }
         }
     }
 

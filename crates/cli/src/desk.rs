@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::{Subcommand, ValueEnum};
+use floodline_api::AccessScope;
 use floodline_desk::Exported;
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -33,9 +34,18 @@ pub enum Command {
         min_entry_date: Option<jiff::Timestamp>,
     },
     /// Let someone sign in at this device's desk, or set their password. It is asked for, or read from standard input
-    Staff { name: String },
+    Staff {
+        name: String,
+        /// volunteer, caseworker or admin [default: the role that they have, or admin for a new account]
+        #[arg(long, value_parser = role)]
+        role: Option<AccessScope>,
+    },
     /// Print the desk's wording. Save a translation of it as words.toml in the data folder
     Words,
+}
+
+fn role(name: &str) -> Result<AccessScope, &'static str> {
+    AccessScope::ROLES.into_iter().find(|role| role.name() == name).ok_or("a role is volunteer, caseworker or admin")
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -59,10 +69,11 @@ impl Command {
             Self::Unread => unread::list(open()?, global.output()),
             Self::Clear(clear) => clear.run(open()?, global.output()),
             Self::Export { subject, file, min_entry_date } => export(open()?, subject, min_entry_date, file.as_deref()),
-            Self::Staff { name } => {
+            Self::Staff { name, role } => {
                 let client = open()?.client;
                 let password = crate::unlocking::read_password(&format!("A password for {name}: "))?;
-                client.submit("/staff", [("name", &*name), ("password", &password)])?;
+                let role = role.map_or("", AccessScope::name);
+                client.submit("/staff", [("name", &*name), ("password", &password), ("role", role)])?;
                 global.output().show(&serde_json::json!({ "name": name }), || format!("{name} can now sign in."))
             }
             Self::Words => print(floodline_desk::ENGLISH),

@@ -15,7 +15,7 @@ pub enum Command {
     Create {
         /// Who it is for, as in prometheus
         name: String,
-        /// metrics, search (as the public), export, read, write or admin
+        /// metrics, search (as the public), export, read, write, volunteer, caseworker or admin
         #[arg(long)]
         scope: AccessScope,
     },

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
-use floodline_api::{SESSION_HEADER, Session};
-use floodline_node::Denied;
+use axum::response::{IntoResponse, Redirect, Response};
+use floodline_api::{AccessScope, Permission, SESSION_HEADER, Session};
+use floodline_node::{Bearer, Denied, authorise};
 
+use crate::address::escaped;
 use crate::problem::{Outcome, Problem};
-use crate::staff;
+use crate::staff::{self, Member};
 use crate::state::Desk;
 use crate::visit::{KEY_PREFIX, LOCKED, SEEN, Visit};
 
@@ -20,15 +21,7 @@ pub const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self
                       form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
 
 impl Visit {
-    async fn identify(&mut self, method: &Method, headers: &HeaderMap, by_token: Result<(), Denied>) -> Outcome<()> {
-        if floodline_node::bearer_token(text(headers, header::AUTHORIZATION)).is_some() {
-            by_token.map_err(|denied| match denied {
-                Denied::NoToken => Problem::new(StatusCode::UNAUTHORIZED, say!("problem.wrong_token")),
-                Denied::Needs(_) => Problem::new(StatusCode::FORBIDDEN, denied.to_string()),
-            })?;
-            self.staff = Some(say!("staff.command_line"));
-            return Ok(());
-        }
+    async fn identify_browser(&mut self, method: &Method, headers: &HeaderMap) -> Outcome<()> {
         // No GET changes anything.
         if !matches!(*method, Method::GET | Method::HEAD) && !is_from_own_page(headers) {
             return Err(Problem::new(StatusCode::FORBIDDEN, say!("problem.other_site")));
@@ -38,10 +31,49 @@ impl Visit {
         self.staff = match &self.token {
             _ if self.cookie(headers, LOCKED).is_some() => None,
             Some(token) => staff::signed_in_as(&self.device, token).await?,
-            None => self.is_demonstration().then(|| say!("staff.demonstration")),
+            None => {
+                self.is_demonstration().then(|| Member { name: say!("staff.demonstration"), role: AccessScope::Admin })
+            }
         };
         Ok(())
     }
+
+    /// Finds out who is asking, and whether the table of permissions admits them. The error is the whole answer.
+    async fn admit(&mut self, request: &mut Request) -> Result<Permission, Response> {
+        if has_bearer(request.headers()) {
+            let (Bearer { scope, name }, permission) =
+                self.desk.handle.access().admit(request).map_err(refuse_token)?;
+            let name = name.map_or_else(|| say!("staff.command_line"), |name| say!("staff.token", name = name));
+            self.staff = Some(Member { name, role: scope });
+            return Ok(permission);
+        }
+        let (method, headers) = (request.method().clone(), request.headers().clone());
+        self.identify_browser(&method, &headers).await.map_err(IntoResponse::into_response)?;
+        authorise(self.staff.as_ref().map(|staff| staff.role), request).map_err(|denied| match denied {
+            Denied::NoToken if method == Method::GET => {
+                Redirect::to(&format!("/sign-in?next={}", escaped(&self.uri.to_string()))).into_response()
+            }
+            Denied::NoToken => Problem::new(StatusCode::UNAUTHORIZED, say!("problem.signed_out")).into_response(),
+            Denied::Needs(Permission::Administer) => {
+                Problem::new(StatusCode::FORBIDDEN, say!("problem.needs_an_administrator")).into_response()
+            }
+            Denied::Needs(_) => Problem::new(StatusCode::FORBIDDEN, say!("problem.needs_a_caseworker")).into_response(),
+            Denied::Unlisted(status) => Problem { status, ..Problem::no_such_page() }.into_response(),
+        })
+    }
+}
+
+fn has_bearer(headers: &HeaderMap) -> bool {
+    floodline_node::bearer_token(text(headers, header::AUTHORIZATION)).is_some()
+}
+
+fn refuse_token(denied: Denied) -> Response {
+    let problem = match denied {
+        Denied::NoToken => Problem::new(StatusCode::UNAUTHORIZED, say!("problem.wrong_token")),
+        Denied::Needs(_) => Problem::new(StatusCode::FORBIDDEN, denied.to_string()),
+        Denied::Unlisted(status) => Problem { status, ..Problem::no_such_page() },
+    };
+    problem.into_response()
 }
 
 fn text(headers: &HeaderMap, name: header::HeaderName) -> &str {
@@ -97,7 +129,7 @@ pub async fn admit(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let (method, headers, address) = (request.method().clone(), request.headers().clone(), peer.ip().to_canonical());
+    let (headers, address) = (request.headers().clone(), peer.ip().to_canonical());
     let device = desk.device.new_session();
     let (is_local, uri) = (is_local(address, &headers), request.uri().clone());
     let has_own_name = is_own_name(text(&headers, header::HOST));
@@ -107,20 +139,19 @@ pub async fn admit(
     let known = sent.map(String::from).or_else(|| visit.cookie(&headers, SEEN)).map(Session);
     visit.device.session().clone_from(&known);
 
-    let by_token = visit.desk.handle.access().admit(&request);
-    let mut response = match visit.identify(&method, &headers, by_token).await {
-        Ok(()) => {
-            visit.device.author.clone_from(&visit.staff);
+    let mut response = match visit.admit(&mut request).await {
+        Ok(_) => {
+            visit.device.author = visit.staff.as_ref().map(|staff| staff.name.clone());
             request.extensions_mut().insert(visit.clone());
             // The prefix says how many writes there have been, which is not for the public.
             let prefix = if visit.staff.is_some() { visit.desk.handle.key_prefix().await.ok() } else { None };
             KEY_PREFIX.scope(prefix, next.run(request)).await
         }
-        Err(problem) => problem.into_response(),
+        Err(refusal) => refusal,
     };
     // A page for staff has more in its frame than a token's scope may allow.
     if let Some(problem) = response.extensions_mut().remove::<Problem>()
-        && by_token.is_err()
+        && !has_bearer(&headers)
         && text(&headers, header::ACCEPT).contains("text/html")
     {
         response = visit.problem_page(problem).await;

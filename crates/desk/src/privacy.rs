@@ -285,6 +285,27 @@ pub async fn cautions(device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> 
     Ok(ids.iter().filter_map(|id| Some((id.clone(), caution(id)?))).collect())
 }
 
+/// Those of these entries whose pages could tell where a protected person is: the entries that the kiosk would withhold,
+/// and those of anybody who has a marked name in one of their places. It fails if this device may lack a mark.
+pub async fn revealing(device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> Outcome<BTreeSet<EntryId>> {
+    let mut screen = Screen::default();
+    graph.look_up(device, ids.iter().cloned().collect()).await?;
+    let mut revealing = screen.withheld(device, graph, ids.clone()).await?;
+    let mut places = BTreeMap::<String, Vec<EntryId>>::new();
+    for id in &ids {
+        let entries = graph.possibly(id).into_iter().filter_map(|id| graph.get(id));
+        for place in entries.flat_map(|entry| &entry.places) {
+            places.entry(place.to_string()).or_default().push(id.clone());
+        }
+    }
+    for (place, ids) in places {
+        if screen.names_somebody(device, graph, &place, 0).await? {
+            revealing.extend(ids);
+        }
+    }
+    Ok(revealing)
+}
+
 /// "Not them" frees only the person of whom a shelter said it.
 fn is_ruled_out(graph: &Graph, one: &EntryId, other: &EntryId) -> bool {
     let theirs = graph.certainly(other);

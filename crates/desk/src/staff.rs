@@ -2,6 +2,7 @@
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use axum::http::StatusCode;
+use floodline_api::{AccessScope, Permission};
 use serde::{Deserialize, Serialize};
 
 use crate::device::Device;
@@ -17,11 +18,37 @@ const SIGN_IN_SECONDS: i64 = 14 * 3600;
 const STAFF: &str = "staff/";
 const SIGN_IN: &str = "sign-in/";
 
+/// Somebody who has an account, or a token.
+#[derive(Clone)]
+pub struct Member {
+    pub name: String,
+    pub role: AccessScope,
+}
+
+impl Member {
+    /// Whoever can unlock the data folder can read all of it, so a volunteer's password does not.
+    pub fn may_unlock(&self) -> bool {
+        self.role.allows(Permission::Read)
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 struct Account {
     name: String,
     salt: String,
     hash: [u8; 32],
+    /// An account from before there were roles has none, and could do everything.
+    #[serde(default)]
+    role: Option<AccessScope>,
+    /// Backups retire a row by its digest, so a role that is given back must not repeat an earlier row.
+    #[serde(default)]
+    revision: String,
+}
+
+impl Account {
+    fn member(&self) -> Member {
+        Member { name: self.name.clone(), role: self.role.unwrap_or(AccessScope::Admin) }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,8 +89,14 @@ async fn hash(hashing: &Hashing, password: &str, salt: &str) -> [u8; 32] {
     work.await.expect("hashing does not panic")
 }
 
-pub async fn names(device: &Device) -> Outcome<Vec<String>> {
-    device.rows(|rows| Ok(rows.all::<Account>(STAFF).into_iter().map(|account| account.1.name).collect())).await
+pub async fn members(device: &Device) -> Outcome<Vec<Member>> {
+    device.rows(|rows| Ok(rows.all::<Account>(STAFF).iter().map(|(_, account)| account.member()).collect())).await
+}
+
+/// Names are the same in either case.
+pub async fn member(device: &Device, name: &str) -> Outcome<Option<Member>> {
+    let key = account_key(name);
+    device.rows(move |rows| Ok(rows.get(&key).as_ref().map(Account::member))).await
 }
 
 /// Whether it is known never to have had staff. After damage, an empty list does not show that.
@@ -71,48 +104,100 @@ pub async fn is_new_desk(device: &Device) -> Outcome<bool> {
     device.rows(|rows| Ok(rows.all::<Account>(STAFF).is_empty() && !rows.0.may_have_lost_some())).await
 }
 
-/// For someone who has an account, this sets a new password and signs them out everywhere.
-pub async fn add(hashing: &Hashing, device: &Device, name: &str, password: &str) -> Outcome<()> {
+/// Refuses what `add` would refuse for its name or its password.
+pub fn check_credentials(name: &str, password: &str) -> Outcome<()> {
     if !(1..=MAX_NAME).contains(&name.chars().count()) {
         return Err(Problem::invalid(say!("problem.required", field = say!("field.staff_name"))));
     }
     if password.chars().count() < MIN_PASSWORD {
         return Err(Problem::invalid(say!("staff.too_short", least = MIN_PASSWORD)));
     }
+    Ok(())
+}
+
+/// For someone who has an account, this sets a new password and signs them out everywhere. With no `role`, they keep
+/// theirs, and a new account is an administrator's.
+pub async fn add(
+    hashing: &Hashing,
+    device: &Device,
+    name: &str,
+    password: &str,
+    role: Option<AccessScope>,
+) -> Outcome<Member> {
+    check_credentials(name, password)?;
     let salt = random_text();
-    let account = Account { name: name.into(), hash: hash(hashing, password, &salt).await, salt };
-    replace(device, name, Some(account)).await
+    let mut account =
+        Account { name: name.into(), hash: hash(hashing, password, &salt).await, salt, ..Account::default() };
+    let work = device.rows(move |rows| {
+        let key = account_key(&account.name);
+        account.role = role.or_else(|| rows.get::<Account>(&key)?.role);
+        check_an_administrator_stays(rows, &key, Some(account.member().role))?;
+        rows.put(&key, &account)?;
+        end_sign_ins(rows, |sign_in| account_key(&sign_in.name) == key);
+        Ok(account.member())
+    });
+    work.await
+}
+
+/// It takes effect at their next request.
+pub async fn set_role(device: &Device, name: &str, role: AccessScope) -> Outcome<()> {
+    let key = account_key(name);
+    let work = device.rows(move |rows| {
+        let account: Account = rows.get(&key).ok_or_else(|| Problem::invalid(say!("staff.unknown")))?;
+        check_an_administrator_stays(rows, &key, Some(role))?;
+        rows.put(&key, &Account { role: Some(role), revision: random_text(), ..account })
+    });
+    work.await
 }
 
 pub async fn remove(device: &Device, name: &str) -> Outcome<()> {
-    replace(device, name, None).await
-}
-
-async fn replace(device: &Device, name: &str, account: Option<Account>) -> Outcome<()> {
     let key = account_key(name);
     let work = device.rows(move |rows| {
-        match account {
-            Some(account) => rows.put(&key, &account)?,
-            // With no staff at all, anybody at this computer could make themselves the first.
-            None if rows.all::<Account>(STAFF).len() <= 1 => return Err(Problem::invalid(say!("staff.last"))),
-            None => rows.delete(&key),
-        }
-        for (token, _) in rows.all::<SignIn>(SIGN_IN).iter().filter(|sign_in| account_key(&sign_in.1.name) == key) {
-            rows.delete(&format!("{SIGN_IN}{token}"));
-        }
+        check_an_administrator_stays(rows, &key, None)?;
+        rows.delete(&key);
+        end_sign_ins(rows, |sign_in| account_key(&sign_in.name) == key);
         Ok(())
     });
     work.await
 }
 
+/// Refuses beforehand what `set_role` would refuse, or with no `role` what `remove` would.
+pub async fn check_change(device: &Device, name: &str, role: Option<AccessScope>) -> Outcome<()> {
+    let key = account_key(name);
+    device.rows(move |rows| check_an_administrator_stays(rows, &key, role)).await
+}
+
+/// `role` is what the account is to have, or nothing if it is to go. With no staff at all, anybody at this computer
+/// could make themselves the first.
+fn check_an_administrator_stays(rows: &Rows, key: &str, role: Option<AccessScope>) -> Outcome<()> {
+    let others = Vec::from_iter(rows.all::<Account>(STAFF).into_iter().filter(|(_, it)| account_key(&it.name) != key));
+    let is_administrator = |account: &Account| account.member().role == AccessScope::Admin;
+    if others.is_empty() && role.is_none() {
+        Err(Problem::invalid(say!("staff.last")))
+    } else if role != Some(AccessScope::Admin)
+        && rows.get(key).as_ref().is_some_and(is_administrator)
+        && !others.iter().any(|(_, it)| is_administrator(it))
+    {
+        Err(Problem::invalid(say!("staff.last_administrator")))
+    } else {
+        Ok(())
+    }
+}
+
+fn end_sign_ins(rows: &mut Rows, is_ended: impl Fn(&SignIn) -> bool) {
+    for (token, _) in rows.all::<SignIn>(SIGN_IN).iter().filter(|(_, sign_in)| is_ended(sign_in)) {
+        rows.delete(&format!("{SIGN_IN}{token}"));
+    }
+}
+
 /// Gives the account's name as it was spelt when it was made.
-pub async fn check_password(hashing: &Hashing, device: &Device, name: &str, password: &str) -> Outcome<String> {
+pub async fn check_password(hashing: &Hashing, device: &Device, name: &str, password: &str) -> Outcome<Member> {
     let key = account_key(name);
     let account: Account = device.rows(move |rows| Ok(rows.get(&key).unwrap_or_default())).await?;
     if blake3::Hash::from(hash(hashing, password, &account.salt).await) != account.hash {
         return Err(Problem::new(StatusCode::UNAUTHORIZED, say!("staff.wrong")));
     }
-    Ok(account.name)
+    Ok(account.member())
 }
 
 /// The write that finds the drive full fails. From then on the device keeps sign-ins in memory, so it is tried again.
@@ -126,23 +211,24 @@ async fn change_sign_ins(
     }
 }
 
-/// Gives the token for the browser to keep.
-pub async fn sign_in(hashing: &Hashing, device: &Device, name: &str, password: &str) -> Outcome<String> {
-    let name = check_password(hashing, device, name, password).await?;
-    let token = random_text();
+/// Gives the token for the browser to keep. `member` is from `check_password`.
+pub async fn sign_in(device: &Device, member: &Member) -> Outcome<String> {
+    let (name, token) = (member.name.clone(), random_text());
     let key = sign_in_key(&token);
     let work = change_sign_ins(device, move |rows| {
-        for (token, _) in rows.all::<SignIn>(SIGN_IN).iter().filter(|sign_in| !sign_in.1.is_current()) {
-            rows.delete(&format!("{SIGN_IN}{token}"));
-        }
+        end_sign_ins(rows, |sign_in| !sign_in.is_current());
         rows.put(&key, &SignIn { name, at: floodline_node::wall_clock().0 })
     });
     work.await.map(|()| token)
 }
 
-pub async fn signed_in_as(device: &Device, token: &str) -> Outcome<Option<String>> {
+pub async fn signed_in_as(device: &Device, token: &str) -> Outcome<Option<Member>> {
     let key = sign_in_key(token);
-    device.rows(move |rows| Ok(rows.get(&key).filter(SignIn::is_current).map(|sign_in| sign_in.name))).await
+    let work = device.rows(move |rows| {
+        let account = rows.get(&key).filter(SignIn::is_current).and_then(|it| rows.get(&account_key(&it.name)));
+        Ok(account.as_ref().map(Account::member))
+    });
+    work.await
 }
 
 pub async fn sign_out(device: &Device, token: &str) -> Outcome<()> {
@@ -152,4 +238,15 @@ pub async fn sign_out(device: &Device, token: &str) -> Outcome<()> {
         Ok(())
     });
     work.await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_account_from_before_there_were_roles_is_an_administrators() {
+        let row = serde_json::json!({ "name": "Noor", "salt": "1f", "hash": vec![7; 32] });
+        assert_eq!(serde_json::from_value::<Account>(row).unwrap().member().role, AccessScope::Admin);
+    }
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::Request;
-use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Redirect, Response};
-use floodline_api::KeyPrefix;
+use axum::response::{IntoResponse, Response};
+use floodline_api::{KeyPrefix, Permission};
 use floodline_fleet::Role;
 use percent_encoding::percent_decode_str;
 
@@ -16,6 +16,7 @@ use crate::address::escaped;
 use crate::device::Device;
 use crate::ids::fingerprint;
 use crate::problem::Problem;
+use crate::staff::Member;
 use crate::state::{Admission, Desk};
 
 /// The cookie that holds the session of a browser's staff.
@@ -34,7 +35,7 @@ pub struct Visit {
     pub desk: Arc<Desk>,
     pub device: Device,
     /// Missing for the public.
-    pub staff: Option<String>,
+    pub staff: Option<Member>,
     pub token: Option<String>,
     pub address: IpAddr,
     /// From a browser on the device itself.
@@ -77,6 +78,25 @@ impl Visit {
         response.headers_mut().append(header::SET_COOKIE, cookie.parse().expect("a cookie's name is plain text"));
     }
 
+    /// Empty for the public.
+    pub fn staff_name(&self) -> &str {
+        self.staff.as_ref().map_or("", |staff| &staff.name)
+    }
+
+    pub fn may(&self, permission: Permission) -> bool {
+        self.staff.as_ref().is_some_and(|staff| staff.role.allows(permission))
+    }
+
+    /// Whether a link to this route is worth showing. `path` is as the router has it.
+    pub fn may_open(&self, path: &str) -> bool {
+        floodline_node::permission_for("GET", path).is_some_and(|needed| self.may(needed))
+    }
+
+    /// Whether pages may show the people whom "do not disclose" covers.
+    pub fn sees_everybody(&self) -> bool {
+        self.may(Permission::Casework)
+    }
+
     pub fn is_at_a_shelter(&self) -> bool {
         self.desk.handle.claims().role == Role::Shelter
     }
@@ -90,15 +110,5 @@ pub async fn shelters_only(Extension(visit): Visitor, request: Request, next: Ne
     match visit.is_at_a_shelter() {
         true => next.run(request).await,
         false => Problem::new(StatusCode::NOT_FOUND, say!("problem.not_a_shelter")).into_response(),
-    }
-}
-
-pub async fn staff_only(Extension(visit): Visitor, request: Request, next: Next) -> Response {
-    match visit.staff {
-        Some(_) => next.run(request).await,
-        None if request.method() == Method::GET => {
-            Redirect::to(&format!("/sign-in?next={}", escaped(&visit.uri.to_string()))).into_response()
-        }
-        None => Problem::new(StatusCode::UNAUTHORIZED, say!("problem.signed_out")).into_response(),
     }
 }

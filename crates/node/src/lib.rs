@@ -50,7 +50,9 @@ pub use floodline_store::Syncing;
 pub use floodline_vault::{Credential, FolderKey, Vault};
 pub use folder::{Addresses, Folder, FolderError, store_key};
 pub use handle::{Event, Handle, Unavailable};
-pub use http::{Access, Denied, bearer_token, openapi, require_token, serve_connections};
+pub use http::{
+    Access, Bearer, Denied, authorise, bearer_token, openapi, permission_for, require_token, serve_connections,
+};
 pub use joining::{Code, Invitation, InviteError, JoinError, OpenInvitation, join, rejoin};
 pub use key_files::FleetFile;
 pub use keyring::Keyring;

@@ -119,8 +119,8 @@ impl Tokens {
     }
 
     /// The hash covers the scope that the token states. The time taken says nothing of how near a guess was.
-    pub(crate) fn check(&self, token: &str) -> Option<AccessScope> {
+    pub(crate) fn check<'a>(&self, token: &'a str) -> Option<(AccessScope, &'a str)> {
         let (scope, name) = parts(token)?;
-        (blake3::hash(token.as_bytes()) == self.read(name)?.hash).then_some(scope)
+        (blake3::hash(token.as_bytes()) == self.read(name)?.hash).then_some((scope, name))
     }
 }

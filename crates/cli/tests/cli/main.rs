@@ -20,6 +20,7 @@ mod photos;
 #[path = "../../../lab/tests/desk/ports.rs"]
 mod ports;
 mod records;
+mod roles;
 mod roll_out;
 mod rulings;
 mod running;

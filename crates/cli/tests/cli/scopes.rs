@@ -37,7 +37,7 @@ const ALLOWED: [(&str, &[&str], &[&str]); 5] = [
     ),
 ];
 
-fn allowed(scope: &str) -> BTreeSet<String> {
+pub fn allowed(scope: &str) -> BTreeSet<String> {
     let (_, included, own) = ALLOWED.iter().find(|row| row.0 == scope).unwrap();
     included.iter().flat_map(|scope| allowed(scope)).chain(own.iter().map(|&route| route.into())).collect()
 }

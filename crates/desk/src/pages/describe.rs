@@ -37,7 +37,7 @@ const SHOWN: usize = 20;
 
 /// The entry that staff are finding a match for, if they are.
 pub async fn linking(visit: &Visit, query: &Typed) -> Outcome<Option<Entry>> {
-    let Ok(id) = query.get(LINK).parse::<EntryId>() else { return Ok(None) };
+    let (Ok(id), true) = (query.get(LINK).parse::<EntryId>(), visit.sees_everybody()) else { return Ok(None) };
     Ok(Some(Entry::open(&visit.device, &id).await?.1))
 }
 

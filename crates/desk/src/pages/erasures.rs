@@ -36,7 +36,7 @@ pub fn routes() -> Router {
 }
 
 pub fn button(visit: &Visit, entry: &EntryId) -> Markup {
-    html! { @if visit.is_at_a_shelter() { a.button href={ (address(entry)) "/erase" } { (icon("erasures")) (say!("erasures.open")) } } }
+    html! { @if visit.is_at_a_shelter() && visit.may_open(ADDRESS) { a.button href={ (address(entry)) "/erase" } { (icon("erasures")) (say!("erasures.open")) } } }
 }
 
 /// Expired entries are hidden from pages, and are a person's data all the same.
@@ -91,7 +91,7 @@ async fn rule(visit: &Visit, typed: &Typed, ruling: ErasureRuling) -> Outcome<Re
 }
 
 fn staff(visit: &Visit) -> String {
-    let name = visit.staff.as_deref().unwrap_or_default();
+    let name = visit.staff_name();
     name[..name.floor_char_boundary(floodline_api::MAX_STAFF_BYTES)].into()
 }
 

@@ -82,7 +82,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let is_close = |person: &Person| person.entries.iter().any(|entry| likely.contains(&entry.id));
     let entries: Vec<_> = found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect();
     let mut graph = Graph::around(&visit.device, entries.clone(), now).await?;
-    let people = graph.people(entries.iter().map(|entry| &entry.id));
+    let (people, hidden) = visit.screen_people(&mut graph, &mut found, &entries, &likely).await;
     let (mut close, mut others): (Vec<_>, Vec<_>) = people.into_iter().filter(fits).partition(is_close);
     let room = if wants_all { MANY_PEOPLE } else { PEOPLE };
     let has_more = close.len() > room || is_cut_short;
@@ -104,9 +104,9 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                     @if !query.0.contains_key("q") && !query.get(TOKEN).is_empty() {
                         p #forgotten .notice.warning { (say!("find.forgotten")) }
                     } @else if name.is_empty() { (welcome()) } @else {
-                        (parts::links_lacking(lacks_links))
+                        (parts::links_lacking(lacks_links)) (hidden.notice())
                         @if close.is_empty() {
-                            @if !is_cut_short { (no_match(name, is_filtered)) }
+                            @if !is_cut_short && hidden.is_nobody() { (no_match(name, is_filtered)) }
                         } @else {
                             h2 { (say!("find.people", n = close.len())) }
                             @for person in &close { (card(person)) }
@@ -123,7 +123,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                         }
                     }
                 }
-                a.button href=(describe::search_address("/describe", subject.as_ref())) { (say!("describe.title")) }
+                @if visit.may_open("/describe") { a.button href=(describe::search_address("/describe", subject.as_ref())) { (say!("describe.title")) } }
             }
             aside #coverage data-live { (coverage::show(&found.coverage, &visit.device)) }
         }
@@ -192,7 +192,7 @@ fn next_steps(visit: &Visit, query: &Typed, found: &Found) -> Markup {
     let name = query.get("q");
     html! {
         div.actions.next-steps {
-            a.button href=(visit.address_with("/waiting", &[("name", name)])) { (icon("waiting")) (say!("find.keep_looking")) }
+            @if visit.may_open("/waiting") { a.button href=(visit.address_with("/waiting", &[("name", name)])) { (icon("waiting")) (say!("find.keep_looking")) } }
             a.button href=(visit.address_with("/report", &[("name", name)])) { (icon("report")) (say!("report.title")) }
             @if found.coverage.scope != Scope::AllArrived && query.get("asked").is_empty() {
                 (form::action("/ask-a-shelter", html! { (hidden("q", name)) button { (say!("find.send_out")) } }))

@@ -19,9 +19,9 @@ use crate::words::term;
 use crate::{sent, tray};
 
 /// Each is its page's address, icon and wording.
-const SECTIONS: [&str; 16] = [
+const SECTIONS: [&str; 17] = [
     "find", "waiting", "report", "sighting", "rosters", "supplies", "missing", "messages", "tray", "overview", "sent",
-    "exchange", "status", "devices", "erasures", "staff",
+    "exchange", "status", "devices", "erasures", "staff", "password",
 ];
 /// The sections that other devices do not have.
 const AT_SHELTERS: [&str; 3] = ["tray", "devices", "erasures"];
@@ -70,7 +70,7 @@ impl Visit {
 
     pub async fn show_with(&self, page: Page, problem: Option<&Problem>) -> Markup {
         let Page { section, title, body, is_live } = page;
-        let is_staff = self.staff.is_some();
+        let (is_staff, sections) = (self.staff.is_some(), Vec::from_iter(self.sections()));
         let refresh = match is_live {
             true => self.uri.to_string(),
             false => format!("/news?section={section}&sent={}", escaped(self.query().get("sent"))),
@@ -99,12 +99,12 @@ impl Visit {
                     header {
                         a.brand href="/" { img src="/desk.svg" alt="" width="32" height="32"; (say!("product")) }
                         p.here { (self.whereabouts()) }
-                        @if let Some(name) = &self.staff {
+                        @if is_staff {
                             nav aria-label=(say!("frame.sections")) {
-                                @for (at, name) in self.sections().enumerate() { (link(name, section, at < AT_HAND)) }
-                                (link("more", if SECTIONS[..AT_HAND].contains(&section) { section } else { "more" }, true))
+                                @for (at, name) in sections.iter().enumerate() { (link(name, section, at < AT_HAND)) }
+                                (link("more", if sections.iter().take(AT_HAND).any(|it| *it == section) { section } else { "more" }, true))
                             }
-                            (sign_out(name))
+                            (sign_out(self.staff_name()))
                         }
                     }
                     main #main {
@@ -127,7 +127,7 @@ impl Visit {
 
     /// Notes a write, and goes on to a page that shows its ticks.
     pub async fn wrote(&self, written: &Written, entry: EntryId, what: String, next: &str) -> Redirect {
-        sent::note(&self.device, written, entry, what, self.staff.clone().unwrap_or_default()).await;
+        sent::note(&self.device, written, entry, what, self.staff_name().into()).await;
         Redirect::to(&format!("{next}{}sent={}", if next.contains('?') { '&' } else { '?' }, written.update))
     }
 
@@ -150,7 +150,12 @@ impl Visit {
     }
 
     fn sections(&self) -> impl Iterator<Item = &'static str> {
-        SECTIONS.into_iter().filter(|section| self.is_at_a_shelter() || !AT_SHELTERS.contains(section))
+        let is_offered = |section: &&str| match *section {
+            // An administrator sets every password under "staff".
+            "password" => self.token.is_some() && !self.may_open("/staff"),
+            _ => self.may_open(&address_of(section)) && (self.is_at_a_shelter() || !AT_SHELTERS.contains(section)),
+        };
+        SECTIONS.into_iter().filter(is_offered)
     }
 
     fn whereabouts(&self) -> Markup {
@@ -163,17 +168,16 @@ impl Visit {
     async fn news(&self, section: &str) -> Markup {
         let mut just_sent = None;
         if let Ok(update) = self.query().get("sent").parse() {
-            let noted =
-                sent::recent(&self.device).await.unwrap_or_default().into_iter().find(|sent| sent.update == update);
+            let noted = self.recent_writes().await.unwrap_or_default().into_iter().find(|sent| sent.update == update);
             just_sent = noted.zip(self.device.stage(update).await.ok());
         }
         let mut in_tray = 0;
-        if self.is_at_a_shelter() && section != "tray" {
+        if self.is_at_a_shelter() && self.sees_everybody() && section != "tray" {
             in_tray = self.device.rows(|rows| Ok(tray::tickets(rows).len())).await.unwrap_or_default();
         }
         html! {
-            // An alert may name a protected person, so a page for paper has none.
-            @if !self.uri.path().ends_with("/print") {
+            // An alert may name a protected person, so a page for paper has none, and nor has a volunteer's.
+            @if self.sees_everybody() && !self.uri.path().ends_with("/print") {
                 div #alerts data-live role="status" {
                     @if section != "waiting" { (banner(&self.desk.cards)) }
                     @let unread = self.desk.inbox.count();
@@ -188,9 +192,13 @@ impl Visit {
     }
 }
 
+fn address_of(section: &str) -> String {
+    format!("/{}", if section == "find" { "" } else { section })
+}
+
 fn link(section: &str, current: &str, at_hand: bool) -> Markup {
     html! {
-        a.at-hand[at_hand] data-section=(section) href={ "/" @if section != "find" { (section) } }
+        a.at-hand[at_hand] data-section=(section) href=(address_of(section))
             aria-current=[(section == current).then_some("page")] {
             (icon(section)) span { (term("section", section)) }
         }
@@ -215,7 +223,7 @@ pub async fn more(Extension(visit): Visitor) -> Markup {
     let body = html! {
         h1 { (say!("section.more")) }
         div.tiles { @for section in visit.sections().skip(AT_HAND) { (link(section, "", false)) } }
-        (sign_out(visit.staff.as_deref().unwrap_or_default()))
+        (sign_out(visit.staff_name()))
     };
     visit.show(Page::new("more", say!("section.more"), body)).await
 }

@@ -22,7 +22,7 @@ pub fn icon(name: &str) -> Markup {
         "status" => "M2 12h5l3-8 4 16 3-8h5",
         "staff" => "M4 4h16v16H4zM14 10a2 2 0 1 1-4 0 2 2 0 0 1 4 0M8 17a4 2 0 0 1 8 0",
         "more" => "M4 6h16M4 12h16M4 18h16",
-        "lock" => "M5 11h14v10H5zM8 11V7a4 4 0 0 1 8 0v4",
+        "lock" | "password" => "M5 11h14v10H5zM8 11V7a4 4 0 0 1 8 0v4",
         "print" => "M7 8V3h10v5M7 17H3V8h18v9h-4M7 13h10v8H7z",
         "edit" => "m4 20 1-5L16 4l4 4L9 19zM13 7l4 4",
         "warning" => "M12 3 2 20h20zM12 10v4M12 17v.1",

@@ -1,4 +1,4 @@
-//! The pages, and who may reach each.
+//! The pages and their routes. `floodline_node::permission_for` says who may reach each.
 
 mod banner;
 mod case;
@@ -24,6 +24,7 @@ mod others;
 pub mod outside;
 pub mod overview;
 mod parts;
+mod password;
 mod person;
 mod photos;
 mod poster;
@@ -34,6 +35,7 @@ mod record;
 mod recount;
 mod resent;
 mod rosters;
+mod screened;
 mod sent;
 mod sign_in;
 mod staff;
@@ -54,7 +56,7 @@ use axum::routing::{get, post};
 
 pub use self::locked::locked_pages;
 use crate::problem::Problem;
-use crate::visit::{shelters_only, staff_only};
+use crate::visit::shelters_only;
 
 /// The most that somebody who has not signed in can make the device hold, for each connection.
 const MAX_PUBLIC_FORM_BYTES: usize = 16 << 10;
@@ -126,10 +128,11 @@ pub fn routes() -> Router {
         .route("/status/accept-marks", post(status::accept_marks))
         .route("/staff", get(staff::page).post(staff::add))
         .route("/staff/protect", post(staff::protect))
+        .route("/staff/role", post(staff::set_role))
+        .route("/password", get(password::form).post(password::change))
         .route("/staff/remove", post(staff::remove))
         .merge(overview::routes())
-        .merge(for_a_shelters_staff)
-        .route_layer(from_fn(staff_only));
+        .merge(for_a_shelters_staff);
     Router::new()
         .route("/", get(driver::or_find).post(find::submit))
         .route("/sign-in", get(sign_in::form).post(sign_in::submit))

@@ -138,7 +138,9 @@ async fn subject(visit: &Visit, typed: &Typed) -> Outcome<Option<Person>> {
     let Ok(about) = typed.get("about").parse::<EntryId>() else { return Ok(None) };
     let mut graph = Graph::new(visit.device.now());
     graph.look_up(&visit.device, [about.clone()].into()).await?;
-    Ok(graph.person(&about))
+    let mut entries = Vec::from_iter(graph.get(&about).cloned());
+    let hidden = visit.screen_entries(&mut graph, &mut entries).await;
+    Ok(graph.person(&about).filter(|_| hidden.is_nobody()))
 }
 
 /// A sighting that is logged from somebody's page is later than all that the page showed, unless it is given a date.
@@ -193,7 +195,7 @@ pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Re
         }
         let (what, next) = match name {
             Some(name) => (say!("sent.sighting", name = name), address(&entry)),
-            None if about.is_some() => (say!("sent.unnamed"), address(&entry)),
+            None if about.is_some() || !visit.may_open("/describe") => (say!("sent.unnamed"), address(&entry)),
             None => after_unnamed_sighting(&entry),
         };
         Ok(visit.wrote(&written, entry, what, &next).await.into_response())

@@ -33,6 +33,9 @@ use crate::visit::{Visit, Visitor};
 use crate::words::ago;
 
 pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome<Markup> {
+    if !visit.sees_everybody() {
+        return super::screened::record_page(&visit, &id).await;
+    }
     let now = visit.device.now();
     let view = Twins::read(&visit.device, id.record).await?;
     let entry = view.as_ref().and_then(|view| Entry::new(id.clone(), view, now));
@@ -115,15 +118,18 @@ async fn about_a_person(
     })
 }
 
+pub(super) fn sighting_button(visit: &Visit, entry: &Entry) -> Markup {
+    let (form, about) = (visit.address_with("/sighting", &[("name", &entry.name)]), entry.id.to_string());
+    // The device forgets what the address stands for when it restarts, and the link must outlast that.
+    html! { a.button href={ (form) "&about=" (escaped(&about)) } { (icon("sighting")) (say!("record.log_sighting")) } }
+}
+
 fn deeds(visit: &Visit, view: &RecordView, entry: &Entry, person: &Person, marks: Option<Vec<UpdateId>>) -> Markup {
     let here = address(&entry.id);
-    let about = entry.id.to_string();
-    let known = [("name", &*entry.name)];
     html! {
         @if entry.status() == "reunited" { (undo_reunion_button(view)) }
         @else if entry.source == Source::Report { (reunite_button(view, entry, person)) }
-        // The device forgets what the address stands for when it restarts, and the link must outlast that.
-        a.button href={ (visit.address_with("/sighting", &known)) "&about=" (escaped(&about)) } { (icon("sighting")) (say!("record.log_sighting")) }
+        (sighting_button(visit, entry))
         @if !entry.has_left() { a.button href={ (here) "/edit" } { (icon("edit")) (say!("record.edit")) } }
         @if entry.source == Source::Guest { a.button href={ "/rosters/" (view.id) } { (icon("rosters")) (say!("rosters.open")) } }
         a.button href=(describe::search_address(if entry.name.is_empty() { "/describe" } else { "/" }, Some(entry))) {
@@ -207,7 +213,7 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, entry: Option<&Entry
     }
 }
 
-fn ask_for(visit: &Visit, id: &EntryId, why: String, button: String) -> Markup {
+pub(super) fn ask_for(visit: &Visit, id: &EntryId, why: String, button: String) -> Markup {
     html! {
         div.notice.partial {
             @if visit.query().get("asked").is_empty() {

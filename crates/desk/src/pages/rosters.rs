@@ -116,14 +116,15 @@ pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
             @for roster in &shown {
                 a href={ "/rosters/" (roster.0[0].id) } {
                     strong { (parts::places(&Place::all(&roster.0[0]))) }
-                    span { (say!("rosters.guests", n = roster.guests().filter(|guest| !dead.contains(guest)).count())) }
+                    // A count that differed from the list would tell a volunteer where a protected person is.
+                    @if visit.sees_everybody() { span { (say!("rosters.guests", n = roster.guests().filter(|guest| !dead.contains(guest)).count())) } }
                     @if is_repeated(roster) { small { (say!("supplies.listed_twice")) } }
                     small { (say!("rosters.updated", when = ago(roster.age_s()))) }
                 }
             }
         }
         (list.foot(&visit, list.rows.is_empty()))
-        (new_roster(&visit.with_camp(Typed::default()).await))
+        @if visit.sees_everybody() { (new_roster(&visit.with_camp(Typed::default()).await)) }
     };
     Ok(visit.show(Page::new("rosters", say!("section.rosters"), body)).await)
 }
@@ -224,8 +225,10 @@ async fn open(visit: &Visit, roster: RecordId, now: i64) -> Outcome<(Roster, Vec
 
 pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcome<Markup> {
     let now = visit.device.now();
-    let (roster, guests) = open(&visit, id, now).await?;
+    let (roster, mut guests) = open(&visit, id, now).await?;
     let mut graph = Graph::around(&visit.device, guests.clone(), now).await?;
+    let hidden = visit.screen_entries(&mut graph, &mut guests).await;
+    let listed = if visit.sees_everybody() { roster.guests().count() } else { guests.len() };
     let cautions = cautions(&visit.device, &mut graph, guests.iter().map(|guest| guest.id.clone()).collect()).await?;
     let place = parts::places_text(&Place::all(&roster.0[0]));
     let newcomer = visit.query().get(CHECKED_IN).parse::<EntryId>().ok();
@@ -243,15 +246,16 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcom
         }
         div.heading {
             h1 { bdi { (place) } }
-            div.actions {
+            @if visit.sees_everybody() { div.actions {
                 a.button href={ "/rosters/" (id) "/edit" } { (icon("edit")) (say!("rosters.rename")) }
                 a.button href={ "/rosters/" (id) "/print" } { (icon("print")) (say!("list.print")) }
-            }
+            } }
         }
         div.columns.form-first {
             (check_in_form(id, &Typed::default()))
             div #guests data-live {
-                p.lead { (say!("rosters.guests", n = roster.guests().count().saturating_sub(dead))) " · " (say!("rosters.updated", when = ago(roster.age_s()))) }
+                p.lead { (say!("rosters.guests", n = listed.saturating_sub(dead))) " · " (say!("rosters.updated", when = ago(roster.age_s()))) }
+                @if !visit.sees_everybody() { (hidden.notice_on_a_list()) }
                 @if roster.guests_on_their_way() > 0 {
                     a.notice.warning href=(address(&id.into())) { (say!("record.partial")) }
                 }
@@ -360,11 +364,15 @@ fn table(
 /// is on the roster only if the form is being sent again.
 async fn second_check_in(visit: &Visit, entry: &EntryId, typed: &Typed) -> Option<Question> {
     // A device that cannot read the roster can still check a guest in.
-    let (_, guests) = open(visit, entry.record, visit.device.now()).await.ok()?;
+    let (_, mut guests) = open(visit, entry.record, visit.device.now()).await.ok()?;
+    if guests.iter().any(|guest| guest.id == *entry) {
+        return None;
+    }
+    visit.screen_entries(&mut Graph::new(visit.device.now()), &mut guests).await;
     let (name, age) = (typed.get("name"), typed.age());
     let has_name = |guest: &Entry| guest.names.iter().any(|theirs| compare(name, theirs) >= Agreement::Likely);
     let guest = guests.iter().find(|guest| has_name(guest) && guest.could_be(age, typed.get("sex"), 0))?;
-    guests.iter().all(|guest| guest.id != *entry).then(|| Question {
+    Some(Question {
         text: say!("rosters.second", name = guest.title(), traits = parts::traits_of(guest)),
         answers: vec![("yes", say!("rosters.check_in_anyway"))],
         back: format!("/rosters/{}", entry.record),

@@ -17,7 +17,7 @@ use crate::words::since;
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let now = visit.device.now();
     let mut writes = Vec::new();
-    for sent in crate::sent::recent(&visit.device).await? {
+    for sent in visit.recent_writes().await? {
         writes.push((visit.device.stage(sent.update).await.ok(), sent));
     }
     let entries = writes.iter().map(|(_, sent)| sent.entry.clone()).collect();

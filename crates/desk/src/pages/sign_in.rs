@@ -48,7 +48,7 @@ async fn may_make_first_account(visit: &Visit) -> Outcome<bool> {
 }
 
 async fn sign_in_page(visit: &Visit, typed: &Typed) -> Outcome<Page> {
-    let is_first = staff::names(&visit.device).await?.is_empty();
+    let is_first = staff::members(&visit.device).await?.is_empty();
     let is_lost = is_first && !staff::is_new_desk(&visit.device).await?;
     let body = html! {
         h1 { (say!("staff.sign_in")) }
@@ -97,12 +97,14 @@ pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
         }
         desk.wrong_passwords.take(visit.address)?;
         if may_make_first_account(&visit).await? {
-            staff::add(&desk.hashing, device, name, password(&typed)).await?;
-            protection::set_password(desk, name, password(&typed), typed.get(PROTECT) == "yes").await?;
+            super::staff::save_account(&visit, name, password(&typed), None, typed.get(PROTECT) == "yes").await?;
         }
-        let token = staff::sign_in(&desk.hashing, device, name, password(&typed)).await?;
+        let member = staff::check_password(&desk.hashing, device, name, password(&typed)).await?;
+        let token = staff::sign_in(device, &member).await?;
         desk.wrong_passwords.give_back(visit.address);
-        protection::note_sign_in(desk, name, password(&typed)).await;
+        if member.may_unlock() {
+            protection::note_sign_in(desk, name, password(&typed)).await;
+        }
         Ok(token)
     };
     let token = match sign_in.await {

@@ -37,7 +37,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         div.heading { h1 { (say!("section.supplies")) } a.button href="#new" { (say!("supplies.new")) } }
         (list::filter(&query, say!("supplies.filter")))
         (list.head(&query))
-        @for stock in list.rows.chunk_by(|a, b| Place::of(&a.1).key() == Place::of(&b.1).key()) { (table(&list, stock, &query)) }
+        @for stock in list.rows.chunk_by(|a, b| Place::of(&a.1).key() == Place::of(&b.1).key()) { (table(&list, stock, &query, visit.may_open("/supplies/{supply}/edit"))) }
         (list.foot(&visit, list.rows.is_empty()))
         (new_supply(&visit.with_camp(Typed::default()).await))
     };
@@ -45,7 +45,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
 }
 
 /// One place's rows. It says so if the place has more stock than these.
-fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed) -> Markup {
+fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed, may_correct: bool) -> Markup {
     let (key, place) = (&stock[0].0, Place::of(&stock[0].1));
     let has_earlier = list.previous.as_ref().is_some_and(|last| last.shares_a_place_with(key));
     let has_later = list.next.as_ref().is_some_and(|(_, next)| next.shares_a_place_with(key));
@@ -68,7 +68,7 @@ fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed) -> Markup 
             thead { tr {
                 th { (say!("field.item")) } th.end { (say!("field.quantity")) } th { (say!("list.updated")) } td.screen-only {}
             } }
-            tbody { @for (_, supply) in stock { (row(supply, query, is_repeated(supply))) } }
+            tbody { @for (_, supply) in stock { (row(supply, query, is_repeated(supply), may_correct)) } }
         }
     }
 }
@@ -78,7 +78,7 @@ pub fn stock_text(supply: &RecordView) -> String {
     [QUANTITY, "unit"].map(|field| parts::either(accounts(supply, field))).join(" ").trim().into()
 }
 
-fn row(supply: &RecordView, query: &Typed, is_repeated: bool) -> Markup {
+fn row(supply: &RecordView, query: &Typed, is_repeated: bool, may_correct: bool) -> Markup {
     let item = parts::either(accounts(supply, ITEM));
     let item = if item.is_empty() { say!("record.on_its_way") } else { item };
     let places = Place::all(supply);
@@ -98,7 +98,7 @@ fn row(supply: &RecordView, query: &Typed, is_repeated: bool) -> Markup {
             }
             td.when id={ "when-" (supply.id) } data-live {
                 (ago(supply.age.seconds))
-                span.screen-only { " · " a href={ "/supplies/" (supply.id) "/edit" } { (say!("supplies.correct")) } }
+                @if may_correct { span.screen-only { " · " a href={ "/supplies/" (supply.id) "/edit" } { (say!("supplies.correct")) } } }
             }
             td.screen-only.count { (form::action(&format!("/supplies/{}", supply.id), html! {
                 @for name in ["q", "after"] { (hidden(name, query.get(name))) }

@@ -158,7 +158,7 @@ pub async fn accept(Extension(mut visit): Visitor, Path(ticket): Path<Ticket>) -
         None => false,
     };
     let key = visit.desk.handle.key_prefix().await?.key(&random_text());
-    let (acceptance, begun) = (Acceptance { staff: visit.staff.clone(), key }, ticket.clone());
+    let (acceptance, begun) = (Acceptance { staff: visit.device.author.clone(), key }, ticket.clone());
     let begun = visit.device.rows(move |rows| tray::begin_accepting(rows, &begun, acceptance)).await?;
     let (Submission { kind, fields, .. }, Acceptance { staff, key }) =
         begun.ok_or_else(|| Problem::invalid(say!("tray.gone")))?;

@@ -191,9 +191,20 @@ fn every_page_shows_hostile_text_as_text_fits_a_phone_and_names_its_controls() {
     phone.press("Ana");
     phone.sees("In a shelter");
     check("a guest");
-    for page in
-        ["", "report", "sighting", "waiting", "waiting?name=", "sent", "exchange", "status", "staff", "more", "nowhere"]
-    {
+    for page in [
+        "",
+        "report",
+        "sighting",
+        "waiting",
+        "waiting?name=",
+        "sent",
+        "exchange",
+        "status",
+        "staff",
+        "password",
+        "more",
+        "nowhere",
+    ] {
         phone.go(&format!("{}/{page}", laptop.url));
         check(page);
     }

@@ -1,4 +1,4 @@
-//! Which permission each route needs, and the check of a request's token against it.
+//! The check of a request's token, or of its staff's role, against the permission that its route needs.
 
 use std::sync::Arc;
 
@@ -6,41 +6,11 @@ use axum::extract::{MatchedPath, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use floodline_api::AccessScope;
-use floodline_api::Permission::{self, *};
+use floodline_api::{AccessScope, Permission};
 
+use super::permissions::{has_any_method, permission_for};
 use super::reply::Problem;
 use crate::{Folder, FolderError, Tokens};
-
-/// It has the desk's routes too. Any route that is not here needs `Administer`, so a new one is closed until it is listed.
-const ROUTES: &[(&str, &str, Permission)] = &[
-    ("GET", "/metrics", Monitor),
-    ("GET", "/v1/status", Monitor),
-    ("GET", "/v1/overview", Monitor),
-    ("POST", "/public/search", SearchAsThePublic),
-    ("GET", "/exchange/{subject}", Export),
-    ("GET", "/exchange/exported", Export),
-    ("GET", "/v1/records", Read),
-    ("GET", "/v1/records/{id}", Read),
-    ("POST", "/v1/changes", Read),
-    ("POST", "/v1/search", Read),
-    ("POST", "/v1/links", Read),
-    ("POST", "/v1/records/{id}/fetch", Read),
-    ("GET", "/v1/marks", Read),
-    ("POST", "/cautions", Read),
-    ("GET", "/v1/updates/{id}/stage", Read),
-    ("GET", "/v1/stranded", Read),
-    ("GET", "/v1/held-back", Read),
-    ("GET", "/v1/key", Write),
-    ("POST", "/v1/records", Write),
-    ("PATCH", "/v1/records/{id}", Write),
-    ("POST", "/v1/records/{id}/release", Write),
-];
-
-pub(super) fn permission_for(method: &str, route: &str) -> Permission {
-    let method = if method == "HEAD" { "GET" } else { method };
-    ROUTES.iter().find(|row| (row.0, row.1) == (method, route)).map_or(Administer, |row| row.2)
-}
 
 /// The token in the value of an `Authorization` header.
 ///
@@ -53,7 +23,7 @@ pub fn bearer_token(authorization: &str) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim_start())
 }
 
-/// Why a request's token does not admit it.
+/// Why a request is not admitted.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub enum Denied {
     #[error(
@@ -63,6 +33,31 @@ pub enum Denied {
     NoToken,
     #[error("that token's scope does not allow this: use one with the scope `{}`", .0.scopes().next().expect("`admin` has them all"))]
     Needs(Permission),
+    /// The table of permissions lacks the route. The status is 405 if the path has another method, and otherwise 404.
+    #[error("no such route: see /openapi.json")]
+    Unlisted(StatusCode),
+}
+
+/// Checks that a scope allows the route that a request has matched, and returns the permission that it needs.
+/// The public have no scope.
+pub fn authorise(scope: Option<AccessScope>, request: &Request) -> Result<Permission, Denied> {
+    let path = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
+    match (permission_for(request.method().as_str(), path), scope) {
+        (None, _) if has_any_method(path) => Err(Denied::Unlisted(StatusCode::METHOD_NOT_ALLOWED)),
+        (None, _) => Err(Denied::Unlisted(StatusCode::NOT_FOUND)),
+        (Some(Permission::Browse), None) => Ok(Permission::Browse),
+        (Some(_), None) => Err(Denied::NoToken),
+        (Some(needed), Some(scope)) if scope.allows(needed) => Ok(needed),
+        (Some(needed), Some(_)) => Err(Denied::Needs(needed)),
+    }
+}
+
+/// Whoever has sent a valid token.
+#[derive(Clone, Debug)]
+pub struct Bearer {
+    pub scope: AccessScope,
+    /// The token in the data folder has none.
+    pub name: Option<String>,
 }
 
 /// A device's tokens. It needs no key, so a locked device has it too.
@@ -83,24 +78,32 @@ impl Access {
         blake3::hash(candidate.as_bytes()) == blake3::hash(self.own.as_bytes())
     }
 
-    fn scope_of(&self, token: &str) -> Option<AccessScope> {
-        if self.is_own(token) { Some(AccessScope::Admin) } else { self.scoped.check(token) }
+    fn bearer_of(&self, token: &str) -> Option<Bearer> {
+        match self.is_own(token) {
+            true => Some(Bearer { scope: AccessScope::Admin, name: None }),
+            false => self.scoped.check(token).map(|(scope, name)| Bearer { scope, name: Some(name.into()) }),
+        }
     }
 
     /// Checks that a request has a token whose scope allows the route that it has matched.
-    pub fn admit(&self, request: &Request) -> Result<(), Denied> {
+    pub fn admit(&self, request: &Request) -> Result<(Bearer, Permission), Denied> {
         let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let scope = header.and_then(bearer_token).and_then(|token| self.scope_of(token)).ok_or(Denied::NoToken)?;
-        let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
-        let needed = permission_for(request.method().as_str(), route);
-        if scope.allows(needed) { Ok(()) } else { Err(Denied::Needs(needed)) }
+        let bearer = header.and_then(bearer_token).and_then(|token| self.bearer_of(token)).ok_or(Denied::NoToken)?;
+        match authorise(Some(bearer.scope), request) {
+            // A token that is for one job learns nothing of which other routes exist.
+            Err(Denied::Unlisted(_)) if bearer.scope != AccessScope::Admin => {
+                Err(Denied::Needs(Permission::Administer))
+            }
+            outcome => outcome.map(|permission| (bearer, permission)),
+        }
     }
 }
 
 /// Middleware for routes that only a token opens.
 pub async fn require_token(State(access): State<Access>, request: Request, next: Next) -> Response {
     match access.admit(&request) {
-        Ok(()) => next.run(request).await,
+        Ok(_) => next.run(request).await,
+        Err(denied @ Denied::Unlisted(status)) => Problem::new(status, "no_such_route", denied).into_response(),
         Err(denied @ Denied::Needs(_)) => Problem::new(StatusCode::FORBIDDEN, "forbidden", denied).into_response(),
         Err(denied @ Denied::NoToken) => {
             let problem = Problem::new(StatusCode::UNAUTHORIZED, "unauthorized", denied);

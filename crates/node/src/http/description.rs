@@ -5,7 +5,7 @@ use floodline_record::{MAX_AMOUNT, MAX_FIELD_NAME_BYTES, MAX_FIELDS};
 use serde_json::{Map, Value, json};
 use utoipa::OpenApi;
 
-use super::access::permission_for;
+use super::permissions::permission_for;
 use super::routes::Description;
 
 const SCHEMAS: &str = "#/components/schemas/";
@@ -16,7 +16,8 @@ pub fn openapi() -> Value {
     for (route, path) in description["paths"].as_object_mut().into_iter().flatten() {
         for (method, operation) in path.as_object_mut().into_iter().flatten() {
             add_shared_parts(operation);
-            operation["x-token-scopes"] = json!(Vec::from_iter(permission_for(&method.to_uppercase(), route).scopes()));
+            let needed = permission_for(&method.to_uppercase(), route).expect("a described route is in the table");
+            operation["x-token-scopes"] = json!(Vec::from_iter(needed.scopes()));
         }
     }
     state_limits_of_writes(&mut description);

@@ -7,6 +7,7 @@ mod freight;
 mod keys;
 mod locked;
 mod metrics;
+mod permissions;
 mod photos;
 mod reply;
 mod request;
@@ -24,10 +25,11 @@ use axum::routing::get;
 use axum::{Json, Router};
 use tokio::net::TcpListener;
 
-pub use self::access::{Access, Denied, bearer_token, require_token};
+pub use self::access::{Access, Bearer, Denied, authorise, bearer_token, require_token};
 pub use self::connections::serve_connections;
 pub use self::description::openapi;
 pub use self::locked::wait_for_key;
+pub use self::permissions::permission_for;
 use self::reply::Problem;
 use crate::{Config, Handle, StartError};
 

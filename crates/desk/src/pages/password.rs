@@ -1,0 +1,41 @@
+//! Staff change their own passwords.
+
+use axum::response::Redirect;
+use axum::{Extension, Form};
+use maud::{Markup, html};
+
+use super::form::{self, Typed};
+use super::frame::Page;
+use super::sign_in::password;
+use super::staff::{check_own_password, own_password, save_account};
+use crate::problem::{Outcome, Problem};
+use crate::staff::MIN_PASSWORD;
+use crate::visit::Visitor;
+
+pub async fn form(Extension(visit): Visitor) -> Markup {
+    let body = html! {
+        h1 { (say!("section.password")) }
+        p.lead { (say!("staff.password_lead")) }
+        div.card.sheet {
+            (form::action("/password", html! {
+                (own_password(&visit))
+                div.fields { label.field {
+                    span.label { (say!("staff.new_password")) }
+                    span.hint { (say!("staff.password_hint", least = MIN_PASSWORD)) }
+                    input type="password" name="password" required autocomplete="new-password";
+                } }
+                button.primary { (say!("form.save")) }
+            }))
+        }
+    };
+    visit.show(Page::new("password", say!("section.password"), body)).await
+}
+
+pub async fn change(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
+    if visit.token.is_none() {
+        return Err(Problem::invalid(say!("staff.no_account")));
+    }
+    check_own_password(&visit, &typed).await?;
+    save_account(&visit, visit.staff_name(), password(&typed), None, false).await?;
+    Ok(Redirect::to("/sign-in"))
+}

@@ -1,0 +1,195 @@
+//! The one table of which permission each route needs, for the API and the desk alike.
+
+use floodline_api::Permission::{self, *};
+
+/// A route that is not here is refused, even to an administrator.
+const ROUTES: &[(Permission, &[&str])] = &[
+    (Monitor, &["GET /metrics", "GET /v1/status", "GET /v1/overview"]),
+    (SearchAsThePublic, &["POST /public/search"]),
+    (Export, &["GET /exchange/{subject}", "GET /exchange/exported"]),
+    (
+        Read,
+        &[
+            "GET /v1/records",
+            "GET /v1/records/{id}",
+            "POST /v1/changes",
+            "POST /v1/search",
+            "POST /v1/links",
+            "POST /v1/records/{id}/fetch",
+            "GET /v1/marks",
+            "POST /cautions",
+            "GET /v1/updates/{id}/stage",
+            "GET /v1/stranded",
+            "GET /v1/held-back",
+        ],
+    ),
+    (Write, &["GET /v1/key", "POST /v1/records", "PATCH /v1/records/{id}", "POST /v1/records/{id}/release"]),
+    (
+        Browse,
+        &[
+            "GET /",
+            "POST /",
+            "GET /sign-in",
+            "POST /sign-in",
+            "POST /sign-out",
+            "GET /visit",
+            "POST /visit",
+            "GET /get",
+            "GET /get/{name}",
+        ],
+    ),
+    (
+        Assist,
+        &[
+            "GET /news",
+            "GET /more",
+            "POST /ask-a-shelter",
+            "GET /report",
+            "POST /report",
+            "GET /sighting",
+            "POST /sighting",
+            "GET /records/{entry}",
+            "POST /records/{entry}/fetch",
+            "POST /records/{entry}/check-out",
+            "GET /rosters",
+            "GET /rosters/{roster}",
+            "POST /rosters/{roster}",
+            "GET /supplies",
+            "POST /supplies",
+            "POST /supplies/{supply}",
+            "GET /sent",
+            "GET /status",
+            "POST /status/new-session",
+            "GET /password",
+            "POST /password",
+        ],
+    ),
+    (
+        Casework,
+        &[
+            "GET /records/{entry}/edit",
+            "POST /records/{entry}/edit",
+            "POST /records/{entry}/resolve",
+            "POST /records/{entry}/link",
+            "POST /records/{entry}/withhold",
+            "POST /records/{entry}/reunite",
+            "POST /records/{entry}/undo-reunion",
+            "GET /records/{entry}/photo",
+            "GET /records/{entry}/history",
+            "POST /records/{entry}/message",
+            "POST /records/{entry}/read",
+            "GET /messages",
+            "GET /describe",
+            "POST /describe",
+            "GET /waiting",
+            "POST /waiting",
+            "POST /waiting/{watch}/decide",
+            "POST /waiting/{watch}/reconsider",
+            "POST /waiting/{watch}/noted",
+            "POST /waiting/{watch}/resume",
+            "POST /waiting/{watch}/stop",
+            "GET /missing",
+            "POST /missing",
+            "GET /missing/print",
+            "POST /rosters",
+            "GET /rosters/{roster}/print",
+            "GET /rosters/{roster}/edit",
+            "POST /rosters/{roster}/edit",
+            "GET /supplies/{supply}/edit",
+            "POST /supplies/{supply}/edit",
+            "GET /exchange",
+            "GET /exchange/progress",
+            "POST /exchange/{subject}",
+            "GET /unread",
+            "POST /unread",
+            "GET /unread/imports",
+            "POST /unread/imports/{import}",
+            "GET /tray",
+            "GET /tray/poster",
+            "POST /tray/{ticket}/accept",
+            "POST /tray/{ticket}/discard",
+            "POST /tray/{ticket}/drop",
+            "POST /tray/{ticket}/discard-all",
+            "GET /overview",
+            "GET /overview/totals",
+            "GET /overview/plan",
+            "GET /overview/plan/{token}/{file}",
+            "GET /overview/{file}",
+        ],
+    ),
+    (
+        Administer,
+        &[
+            "POST /overview/position",
+            "POST /status/carry-on",
+            "POST /status/accept-marks",
+            "GET /staff",
+            "POST /staff",
+            "POST /staff/protect",
+            "POST /staff/role",
+            "POST /staff/remove",
+            "GET /erasures",
+            "POST /erasures",
+            "POST /erasures/{erasure}",
+            "GET /records/{entry}/erase",
+            "GET /records/{entry}/person",
+            "POST /records/{entry}/not-erased",
+            "GET /devices",
+            "GET /devices/{number}",
+            "POST /devices/{number}",
+            "GET /invite",
+            "POST /invite",
+            "POST /invite/end",
+            "GET /drive",
+            "POST /drive",
+            "POST /v1/unlock",
+            "POST /v1/marks/accept",
+            "POST /v1/carry-on",
+            "POST /v1/devices/{number}/lost",
+            "POST /v1/devices/{number}/revoke",
+            "GET /v1/erasures",
+            "POST /v1/erasures",
+            "POST /v1/erasures/{id}/undo",
+            "POST /v1/erasures/{id}/confirm",
+            "POST /v1/invitations",
+            "POST /v1/positions",
+            "POST /v1/roll/devices",
+            "POST /v1/roll/end-invitation",
+            "POST /v1/roll/rulings",
+            "POST /v1/roll/readmit",
+            "POST /v1/roll/annul",
+            "POST /v1/roll/overwritten",
+            "POST /v1/roll/put-back-count",
+            "POST /v1/freight/load",
+            "POST /v1/freight/unload",
+            "POST /v1/freight/finish",
+            "POST /v1/freight/readers",
+            "POST /v1/freight/annulled",
+            "POST /v1/freight/extent",
+            "POST /v1/freight/standing",
+            "POST /v1/freight/desk/load",
+            "POST /v1/freight/desk/unload",
+        ],
+    ),
+];
+
+fn routes() -> impl Iterator<Item = (Permission, (&'static str, &'static str))> {
+    let split = |route: &'static str| route.split_once(' ').expect("a route has a method and a path");
+    ROUTES.iter().flat_map(move |(permission, routes)| routes.iter().map(move |route| (*permission, split(route))))
+}
+
+/// `path` is as the router has it, with its parameters' names.
+///
+/// ```
+/// use floodline_api::Permission;
+/// assert_eq!(floodline_node::permission_for("GET", "/v1/records/{id}"), Some(Permission::Read));
+/// assert_eq!(floodline_node::permission_for("DELETE", "/v1/records/{id}"), None);
+/// ```
+pub fn permission_for(method: &str, path: &str) -> Option<Permission> {
+    let method = if method == "HEAD" { "GET" } else { method };
+    routes().find(|(_, route)| *route == (method, path)).map(|(permission, _)| permission)
+}
+
+pub(super) fn has_any_method(path: &str) -> bool {
+    routes().any(|(_, route)| route.1 == path)
+}
