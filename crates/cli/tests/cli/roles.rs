@@ -84,6 +84,7 @@ fn may(role: &str, route: &str) -> bool {
 /// A browser at the laptop.
 pub struct Staff {
     api: SocketAddr,
+    /// The value of the header `Cookie`, and any further headers.
     headers: String,
 }
 
@@ -108,7 +109,11 @@ impl Staff {
 
     fn is_admitted_to(&self, route: &str) -> bool {
         let reply = self.ask(&route.replace(['{', '}'], ""), "");
-        !["HTTP/1.1 401", "HTTP/1.1 403", "location: /sign-in?next="].iter().any(|refusal| reply.contains(refusal))
+        // The sign-in form gives a wrong password the same status as the guard would.
+        reply.contains("do not go together")
+            || !["HTTP/1.1 401", "HTTP/1.1 403", "location: /sign-in?next="]
+                .iter()
+                .any(|refusal| reply.contains(refusal))
     }
 }
 
@@ -117,7 +122,7 @@ impl Site {
         let api = self.addresses(device).api.unwrap();
         let reply = browse(api, "POST /sign-in", "", &format!("name={name}&password=high+ground"));
         let cookie = reply.lines().find(|line| line.starts_with("set-cookie: floodline-staff")).expect(&reply);
-        Staff { api, headers: format!("Cookie: {}\r\n", cookie["set-cookie: ".len()..].split(';').next().unwrap()) }
+        Staff { api, headers: cookie["set-cookie: ".len()..].split(';').next().unwrap().into() }
     }
 
     /// A shelter called `desk`, with an account that is named after each role.
@@ -143,7 +148,7 @@ fn every_route_admits_exactly_the_roles_that_it_should_by_cookie_and_by_token() 
         assert_eq!(Staff { api, headers: String::new() }.is_admitted_to(route), may("public", route), "{route}");
     }
     for role in ["volunteer", "caseworker", "admin"] {
-        let program = Staff { api, headers: format!("Authorization: Bearer {}\r\n", token(&site, "desk", role)) };
+        let program = Staff { api, headers: format!("\r\nAuthorization: Bearer {}", token(&site, "desk", role)) };
         let mut browser = site.sign_in("desk", role);
         for route in &routes {
             assert_eq!(program.is_admitted_to(route), may(role, route), "a token of {role}: {route}");
@@ -193,7 +198,8 @@ fn no_page_tells_a_volunteer_where_a_protected_person_is() {
 
     let mut paths = Vec::from_iter(["/sent", "/rosters", "/status", "/more", &checked_in].map(String::from));
     paths.extend(["Zenobia+Quill", "Wren", "Omar+Haddad", "Ana+Ruiz"].map(|name| format!("/?q={name}")));
-    for entry in [&marked, &misspelt, &linked, &beside, &other, &roster, &format!("{roster}.1")] {
+    for entry in [&marked, &misspelt, &linked, &beside, &other, &roster, &format!("{roster}.1"), &format!("{marked}.1")]
+    {
         paths.extend(["/records/", "/sighting?about=", "/?link="].map(|path| format!("{path}{entry}")));
     }
     for path in &paths {

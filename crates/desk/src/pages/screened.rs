@@ -65,8 +65,13 @@ impl Visit {
     /// Takes out the entries that this visitor may not see.
     pub async fn screen_entries(&self, graph: &mut Graph, entries: &mut Vec<Entry>) -> Hidden {
         let (hidden, why) = self.hidden_among(graph, entries.iter().map(|entry| entry.id.clone()).collect()).await;
-        entries.retain(|entry| !hidden.contains(&entry.id));
-        if hidden.is_empty() { Hidden::Nobody } else { why }
+        // Any id that is no guest's reads as a nameless one who has left, so a protected guest's would stand out.
+        let is_made_up = |entry: &Entry| !self.sees_everybody() && entry.has_left() && entry.name.is_empty();
+        if entries.extract_if(.., |entry| hidden.contains(&entry.id) || is_made_up(entry)).count() == 0 {
+            Hidden::Nobody
+        } else {
+            why
+        }
     }
 
     /// The people of a search's `entries` whom this visitor may see. The others' hits are taken out of `found`, and are
