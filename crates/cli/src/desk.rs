@@ -40,6 +40,11 @@ pub enum Command {
         #[arg(long, value_parser = role)]
         role: Option<AccessScope>,
     },
+    /// Export the log of sign-ins, exports, changes of accounts and views of protected people, as CSV
+    AccessLog {
+        /// [default: standard output]
+        file: Option<PathBuf>,
+    },
     /// Print the desk's wording. Save a translation of it as words.toml in the data folder
     Words,
 }
@@ -75,6 +80,15 @@ impl Command {
                 let role = role.map_or("", AccessScope::name);
                 client.submit("/staff", [("name", &*name), ("password", &password), ("role", role)])?;
                 global.output().show(&serde_json::json!({ "name": name }), || format!("{name} can now sign in."))
+            }
+            Self::AccessLog { file } => {
+                let mut body = open()?.client.download("/staff/log.csv")?;
+                match file {
+                    Some(path) => save(body, &path),
+                    None => {
+                        despite_early_reader(io::copy(&mut body, &mut io::stdout().lock()).map(drop)).map_err(broken)
+                    }
+                }
             }
             Self::Words => print(floodline_desk::ENGLISH),
         }

@@ -140,12 +140,12 @@ pub async fn admit(
     visit.device.session().clone_from(&known);
 
     let mut response = match visit.admit(&mut request).await {
-        Ok(_) => {
+        Ok(permission) => {
             visit.device.author = visit.staff.as_ref().map(|staff| staff.name.clone());
             request.extensions_mut().insert(visit.clone());
             // The prefix says how many writes there have been, which is not for the public.
             let prefix = if visit.staff.is_some() { visit.desk.handle.key_prefix().await.ok() } else { None };
-            KEY_PREFIX.scope(prefix, next.run(request)).await
+            KEY_PREFIX.scope(prefix, crate::witness::answer(&visit, permission, request, next)).await
         }
         Err(refusal) => refusal,
     };

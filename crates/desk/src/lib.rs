@@ -46,6 +46,7 @@ mod unread;
 mod unscreened;
 mod visit;
 mod watches;
+mod witness;
 
 use std::sync::Arc;
 

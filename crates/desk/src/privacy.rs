@@ -282,7 +282,7 @@ pub async fn cautions(device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> 
             None => Some(Caution::CannotTell),
         }
     };
-    Ok(ids.iter().filter_map(|id| Some((id.clone(), caution(id)?))).collect())
+    Ok(crate::witness::shown(ids.iter().filter_map(|id| Some((id.clone(), caution(id)?))).collect()))
 }
 
 /// Those of these entries whose pages could tell where a protected person is: the entries that the kiosk would withhold,

@@ -3,6 +3,7 @@
 use argon2::{Algorithm, Argon2, Params, Version};
 use axum::http::StatusCode;
 use floodline_api::{AccessScope, Permission};
+use floodline_node::{AccessEvent, Act, Actor};
 use serde::{Deserialize, Serialize};
 
 use crate::device::Device;
@@ -123,6 +124,7 @@ pub async fn add(
     name: &str,
     password: &str,
     role: Option<AccessScope>,
+    by: Actor,
 ) -> Outcome<Member> {
     check_credentials(name, password)?;
     let salt = random_text();
@@ -130,30 +132,44 @@ pub async fn add(
         Account { name: name.into(), hash: hash(hashing, password, &salt).await, salt, ..Account::default() };
     let work = device.rows(move |rows| {
         let key = account_key(&account.name);
-        account.role = role.or_else(|| rows.get::<Account>(&key)?.role);
+        let earlier = rows.get::<Account>(&key).map(|earlier| earlier.member().role);
+        account.role = role.or(earlier);
         check_an_administrator_stays(rows, &key, Some(account.member().role))?;
         rows.put(&key, &account)?;
+        let member = account.member();
+        if earlier.is_some() {
+            log(rows, by.did(Act::SetPassword, &member.name));
+        }
+        if earlier != Some(member.role) {
+            log_role(rows, &by, if earlier.is_some() { Act::SetRole } else { Act::AddedAccount }, &member);
+        }
         end_sign_ins(rows, |sign_in| account_key(&sign_in.name) == key);
-        Ok(account.member())
+        Ok(member)
     });
     work.await
 }
 
 /// It takes effect at their next request.
-pub async fn set_role(device: &Device, name: &str, role: AccessScope) -> Outcome<()> {
+pub async fn set_role(device: &Device, name: &str, role: AccessScope, by: Actor) -> Outcome<()> {
     let key = account_key(name);
     let work = device.rows(move |rows| {
         let account: Account = rows.get(&key).ok_or_else(|| Problem::invalid(say!("staff.unknown")))?;
         check_an_administrator_stays(rows, &key, Some(role))?;
-        rows.put(&key, &Account { role: Some(role), revision: random_text(), ..account })
+        let account = Account { role: Some(role), revision: random_text(), ..account };
+        rows.put(&key, &account)?;
+        log_role(rows, &by, Act::SetRole, &account.member());
+        Ok(())
     });
     work.await
 }
 
-pub async fn remove(device: &Device, name: &str) -> Outcome<()> {
+pub async fn remove(device: &Device, name: &str, by: Actor) -> Outcome<()> {
     let key = account_key(name);
     let work = device.rows(move |rows| {
         check_an_administrator_stays(rows, &key, None)?;
+        if let Some(account) = rows.get::<Account>(&key) {
+            log(rows, by.did(Act::RemovedAccount, &account.name));
+        }
         rows.delete(&key);
         end_sign_ins(rows, |sign_in| account_key(&sign_in.name) == key);
         Ok(())
@@ -184,6 +200,17 @@ fn check_an_administrator_stays(rows: &Rows, key: &str, role: Option<AccessScope
     }
 }
 
+/// The event is in the same commit as its change. A full disk must not keep an account from being removed.
+fn log(rows: &mut Rows, event: AccessEvent) {
+    if rows.0.log(&event).is_err() {
+        tracing::warn!(act = event.act, "the disk is full, so the access log lacks an event");
+    }
+}
+
+fn log_role(rows: &mut Rows, by: &Actor, act: Act, member: &Member) {
+    log(rows, AccessEvent { detail: member.role.name().into(), ..by.did(act, &member.name) });
+}
+
 fn end_sign_ins(rows: &mut Rows, is_ended: impl Fn(&SignIn) -> bool) {
     for (token, _) in rows.all::<SignIn>(SIGN_IN).iter().filter(|(_, sign_in)| is_ended(sign_in)) {
         rows.delete(&format!("{SIGN_IN}{token}"));
@@ -211,13 +238,15 @@ async fn change_sign_ins(
     }
 }
 
-/// Gives the token for the browser to keep. `member` is from `check_password`.
-pub async fn sign_in(device: &Device, member: &Member) -> Outcome<String> {
-    let (name, token) = (member.name.clone(), random_text());
+/// Gives the token for the browser to keep. Call it once `check_password` has passed.
+pub async fn sign_in(device: &Device, by: Actor) -> Outcome<String> {
+    let token = random_text();
     let key = sign_in_key(&token);
     let work = change_sign_ins(device, move |rows| {
         end_sign_ins(rows, |sign_in| !sign_in.is_current());
-        rows.put(&key, &SignIn { name, at: floodline_node::wall_clock().0 })
+        rows.put(&key, &SignIn { name: by.name.clone(), at: floodline_node::wall_clock().0 })?;
+        log(rows, by.did(Act::SignedIn, ""));
+        Ok(())
     });
     work.await.map(|()| token)
 }

@@ -10,6 +10,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use floodline_api::{KeyPrefix, Permission};
 use floodline_fleet::Role;
+use floodline_node::Actor;
 use percent_encoding::percent_decode_str;
 
 use crate::address::escaped;
@@ -81,6 +82,11 @@ impl Visit {
     /// Empty for the public.
     pub fn staff_name(&self) -> &str {
         self.staff.as_ref().map_or("", |staff| &staff.name)
+    }
+
+    /// For the access log.
+    pub fn actor(&self) -> Actor {
+        self.desk.handle.actor(self.staff_name(), self.address)
     }
 
     pub fn may(&self, permission: Permission) -> bool {

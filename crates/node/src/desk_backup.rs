@@ -1,11 +1,11 @@
-//! The desk's rows that go on a drive: the standing searches, the tray, and the staff list.
+//! The desk's rows that go on a drive: the standing searches, the tray, the staff list and the access log.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{DiskError, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::{DeskRows, desk_decisions, desk_tombstones};
+use crate::{DeskRows, access_log, desk_decisions, desk_tombstones};
 
 /// The latest backup that this store has made.
 const EDITION: &[u8] = b"\0backup/edition";
@@ -54,9 +54,13 @@ impl DeskBackup {
     /// Nothing, if the desk has never had such a row.
     pub(crate) fn make(rows: &mut DeskRows) -> Result<Option<Self>, DiskError> {
         let (shared, private) = (under(rows, &[SEARCH]), under(rows, &PRIVATE));
-        let shared =
-            [shared, under(rows, &[desk_tombstones::OF_SEARCHES, desk_tombstones::OF_DECISIONS]), under(rows, &TRAY)]
-                .concat();
+        let shared = [
+            shared,
+            under(rows, &[desk_tombstones::OF_SEARCHES, desk_tombstones::OF_DECISIONS]),
+            under(rows, &TRAY),
+            under(rows, &[access_log::EVENTS]),
+        ]
+        .concat();
         let private = [private, under(rows, &[desk_tombstones::OF_STAFF])].concat();
         let digest = digest(&shared, &private);
         let edition = match edition(rows) {
@@ -94,6 +98,7 @@ impl DeskBackup {
     /// corrects what an earlier backup, which this one has absorbed, restored.
     /// It skips each part that the store has absorbed, so nothing comes back that has been removed since.
     pub(crate) fn restore(mut self, rows: &mut DeskRows) -> Result<(u64, u64), DiskError> {
+        rows.merge_log(&self.shared)?;
         // A backup comes without its private rows if it is another laptop's, or if they may be out of date.
         let is_whole = digest(&self.shared, &self.private) == self.edition.digest || !self.private.is_empty();
         let absorbed = rows.get(&[ABSORBED, &self.edition.id].concat());

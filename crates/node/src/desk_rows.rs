@@ -36,7 +36,7 @@ impl<'a> DeskRows<'a> {
     }
 
     /// The desk may have a sixteenth of the device, so that it never crowds out a write.
-    fn share(&self) -> u64 {
+    pub(crate) fn share(&self) -> u64 {
         self.0.capacity() / 16
     }
 

@@ -5,6 +5,7 @@
 //! waiting, sync once, and act. The other does the waiting on sockets. Clients reach the first through a
 //! [`Handle`], as the HTTP API does, and other devices reach it through its [`Surroundings`].
 
+mod access_log;
 mod admission;
 mod changes;
 mod config;
@@ -35,6 +36,7 @@ mod tokens;
 mod turns;
 mod unsaved;
 
+pub use access_log::{AccessEvent, Act, Actor};
 pub use admission::Overloaded;
 pub use changes::{Change, Changes};
 pub use config::{Config, ThinLink};

@@ -1,5 +1,6 @@
 //! The `floodline` program, run as a person would run it.
 
+mod access_log;
 mod alarms;
 mod backups;
 mod bad_input;

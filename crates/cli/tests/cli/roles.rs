@@ -141,15 +141,18 @@ impl Site {
 fn every_route_admits_exactly_the_roles_that_it_should_by_cookie_and_by_token() {
     let (site, routes) = (Site::staffed(&[]), every_route());
     let api = site.addresses("desk").api.unwrap();
+    // The walk signs each browser out, and uses up the ration of wrong passwords.
+    let browsers = ["volunteer", "caseworker", "admin"].map(|role| (role, site.sign_in("desk", role)));
+    let mut routes = Vec::from_iter(routes);
+    routes.sort_by_key(|route| route == "POST /sign-out");
     assert!(routes.len() > 130, "{}", routes.len());
     for route in &routes {
         let (method, path) = route.split_once(' ').unwrap();
         assert!(floodline_node::permission_for(method, path).is_some(), "the table lacks {route}");
         assert_eq!(Staff { api, headers: String::new() }.is_admitted_to(route), may("public", route), "{route}");
     }
-    for role in ["volunteer", "caseworker", "admin"] {
+    for (role, browser) in browsers {
         let program = Staff { api, headers: format!("\r\nAuthorization: Bearer {}", token(&site, "desk", role)) };
-        let mut browser = site.sign_in("desk", role);
         for route in &routes {
             assert_eq!(program.is_admitted_to(route), may(role, route), "a token of {role}: {route}");
             assert_eq!(
@@ -157,9 +160,6 @@ fn every_route_admits_exactly_the_roles_that_it_should_by_cookie_and_by_token() 
                 may(role, route) && !is_for_tokens_only(route),
                 "{role}: {route}"
             );
-            if route == "POST /sign-out" {
-                browser = site.sign_in("desk", role);
-            }
         }
     }
 }

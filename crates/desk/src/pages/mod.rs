@@ -1,5 +1,6 @@
 //! The pages and their routes. `floodline_node::permission_for` says who may reach each.
 
+mod access_log;
 mod banner;
 mod case;
 mod coverage;
@@ -129,6 +130,8 @@ pub fn routes() -> Router {
         .route("/staff", get(staff::page).post(staff::add))
         .route("/staff/protect", post(staff::protect))
         .route("/staff/role", post(staff::set_role))
+        .route("/staff/log", get(access_log::page))
+        .route("/staff/log.csv", get(access_log::export))
         .route("/password", get(password::form).post(password::change))
         .route("/staff/remove", post(staff::remove))
         .merge(overview::routes())

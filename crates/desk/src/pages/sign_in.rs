@@ -3,13 +3,14 @@
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::{Extension, Form};
+use floodline_node::Act;
 use maud::{Markup, html};
 
 use super::form::{self, Input, Shape, Typed, hidden};
 use super::frame::Page;
 use crate::problem::{Outcome, Problem};
 use crate::protection;
-use crate::staff::{self, MIN_PASSWORD};
+use crate::staff::{self, MIN_PASSWORD, Member};
 use crate::visit::{Visit, Visitor};
 
 /// Stands in for a sign-in's token in a browser that has been left to the public.
@@ -33,6 +34,23 @@ pub fn credentials(typed: &Typed, is_new: bool) -> Markup {
 /// Not trimmed, as other text is.
 pub fn password(typed: &Typed) -> &str {
     typed.0.get("password").map_or("", String::as_str)
+}
+
+/// Checks a password, within the ration of guesses, and logs a wrong one.
+pub async fn try_password(visit: &Visit, name: &str, password: &str) -> Outcome<Member> {
+    let (desk, device) = (&visit.desk, &visit.device);
+    desk.wrong_passwords.take(visit.address)?;
+    let checked = staff::check_password(&desk.hashing, device, name, password).await;
+    match &checked {
+        Ok(_) => desk.wrong_passwords.give_back(visit.address),
+        Err(problem) if problem.status == StatusCode::UNAUTHORIZED => {
+            // What was typed for a name may be a password, or a missing person.
+            let account = staff::member(device, name).await?.map(|member| member.name).unwrap_or_default();
+            desk.handle.log_acts(&visit.actor(), vec![(Act::WrongPassword, account)]).await?;
+        }
+        Err(_) => {}
+    }
+    checked
 }
 
 /// Whoever sets a device up is at the device, and may make its first account in a browser. Once the device has any
@@ -95,13 +113,11 @@ pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
         if !visit.address.is_loopback() {
             return Err(Problem::new(StatusCode::FORBIDDEN, say!("staff.not_here")));
         }
-        desk.wrong_passwords.take(visit.address)?;
         if may_make_first_account(&visit).await? {
             super::staff::save_account(&visit, name, password(&typed), None, typed.get(PROTECT) == "yes").await?;
         }
-        let member = staff::check_password(&desk.hashing, device, name, password(&typed)).await?;
-        let token = staff::sign_in(device, &member).await?;
-        desk.wrong_passwords.give_back(visit.address);
+        let member = try_password(&visit, name, password(&typed)).await?;
+        let token = staff::sign_in(device, desk.handle.actor(&member.name, visit.address)).await?;
         if member.may_unlock() {
             protection::note_sign_in(desk, name, password(&typed)).await;
         }

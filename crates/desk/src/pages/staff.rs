@@ -7,13 +7,15 @@ use maud::{Markup, html};
 
 use super::form::{self, Typed};
 use super::frame::Page;
-use super::sign_in::{PROTECT, credentials, password};
+use super::sign_in::{PROTECT, credentials, password, try_password};
 use crate::problem::{Outcome, Problem};
 use crate::staff::Member;
 use crate::visit::{Visit, Visitor};
 use crate::words::term;
 use crate::{protection, staff};
 
+/// Each tab's address, and its wording under `staff_tab`.
+const TABS: [(&str, &str); 2] = [("/staff", "accounts"), ("/staff/log", "log")];
 const OWN_PASSWORD: &str = "own_password";
 const ROLE: &str = "role";
 /// The form that sets a password also adds accounts, and must not change the role of one that exists.
@@ -23,7 +25,6 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let typed = &Typed::default();
     let members = staff::members(&visit.device).await?;
     let body = html! {
-        h1 { (say!("section.staff")) }
         p.lead { (say!("staff.lead")) }
         div.columns.even {
             @if protection::is_unprotected(&visit.desk) && visit.token.is_some() {
@@ -84,7 +85,20 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
             }
         }
     };
-    Ok(visit.show(Page::new("staff", say!("section.staff"), body)).await)
+    Ok(visit.show(tab(&visit, "accounts", body)).await)
+}
+
+pub fn tab(visit: &Visit, name: &str, body: Markup) -> Page {
+    let body = html! {
+        div.heading {
+            h1 { (term("staff_tab", name)) }
+            div.tabs { @for (address, name) in TABS {
+                a.button href=(address) aria-current=[(address == visit.uri.path()).then_some("page")] { (term("staff_tab", name)) }
+            } }
+        }
+        (body)
+    };
+    Page::new("staff", term("staff_tab", name), body)
 }
 
 fn role_input(name: &str, label: String) -> Markup {
@@ -117,9 +131,7 @@ pub fn own_password(visit: &Visit) -> Markup {
 pub async fn check_own_password(visit: &Visit, typed: &Typed) -> Outcome<()> {
     if let (Some(_), Some(Member { name, .. })) = (&visit.token, &visit.staff) {
         let own_password = typed.0.get(OWN_PASSWORD).map_or("", String::as_str);
-        visit.desk.wrong_passwords.take(visit.address)?;
-        staff::check_password(&visit.desk.hashing, &visit.device, name, own_password).await?;
-        visit.desk.wrong_passwords.give_back(visit.address);
+        try_password(visit, name, own_password).await?;
     }
     Ok(())
 }
@@ -143,10 +155,12 @@ pub async fn save_account(
     protects: bool,
 ) -> Outcome<()> {
     staff::check_credentials(name, password)?;
+    // The first account is made by its owner.
+    let by = visit.desk.handle.actor(visit.staff.as_ref().map_or(name, |staff| &staff.name), visit.address);
     if role.is_some() {
         withdraw_unlocking(visit, name, role).await?;
     }
-    if staff::add(&visit.desk.hashing, &visit.device, name, password, role).await?.may_unlock() {
+    if staff::add(&visit.desk.hashing, &visit.device, name, password, role, by).await?.may_unlock() {
         protection::set_password(&visit.desk, name, password, protects).await?;
     }
     Ok(())
@@ -168,7 +182,7 @@ pub async fn set_role(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Ou
     check_own_password(&visit, &typed).await?;
     let (name, role) = (typed.get("name"), read_role(typed.get(ROLE))?);
     withdraw_unlocking(&visit, name, Some(role)).await?;
-    staff::set_role(&visit.device, name, role).await?;
+    staff::set_role(&visit.device, name, role, visit.actor()).await?;
     let is_own = name == visit.staff_name();
     Ok(Redirect::to(if is_own && role != AccessScope::Admin { "/" } else { "/staff" }))
 }
@@ -187,6 +201,6 @@ pub async fn protect(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Out
 pub async fn remove(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
     check_own_password(&visit, &typed).await?;
     withdraw_unlocking(&visit, typed.get("name"), None).await?;
-    staff::remove(&visit.device, typed.get("name")).await?;
+    staff::remove(&visit.device, typed.get("name"), visit.actor()).await?;
     Ok(Redirect::to("/staff"))
 }

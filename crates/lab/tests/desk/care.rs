@@ -201,6 +201,7 @@ fn every_page_shows_hostile_text_as_text_fits_a_phone_and_names_its_controls() {
         "exchange",
         "status",
         "staff",
+        "staff/log",
         "password",
         "more",
         "nowhere",

@@ -1,8 +1,9 @@
 //! The check of a request's token, or of its staff's role, against the permission that its route needs.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{ConnectInfo, MatchedPath, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -10,7 +11,8 @@ use floodline_api::{AccessScope, Permission};
 
 use super::permissions::{has_any_method, permission_for};
 use super::reply::Problem;
-use crate::{Folder, FolderError, Tokens};
+use crate::access_log::RecentActs;
+use crate::{Act, Folder, FolderError, Handle, Tokens};
 
 /// The token in the value of an `Authorization` header.
 ///
@@ -66,11 +68,12 @@ pub struct Access {
     /// The one in the file `token`.
     own: Arc<str>,
     scoped: Tokens,
+    pub(crate) recent_acts: Arc<RecentActs>,
 }
 
 impl Access {
     pub(crate) fn open(folder: &Folder) -> Result<Self, FolderError> {
-        Ok(Self { own: folder.ensure_token()?.into(), scoped: Tokens::of(folder) })
+        Ok(Self { own: folder.ensure_token()?.into(), scoped: Tokens::of(folder), recent_acts: Arc::default() })
     }
 
     /// The time taken says nothing of how near the candidate was.
@@ -100,9 +103,12 @@ impl Access {
 }
 
 /// Middleware for routes that only a token opens.
-pub async fn require_token(State(access): State<Access>, request: Request, next: Next) -> Response {
+pub async fn require_token(State(access): State<Access>, mut request: Request, next: Next) -> Response {
     match access.admit(&request) {
-        Ok(_) => next.run(request).await,
+        Ok(admitted) => {
+            request.extensions_mut().insert(admitted);
+            next.run(request).await
+        }
         Err(denied @ Denied::Unlisted(status)) => Problem::new(status, "no_such_route", denied).into_response(),
         Err(denied @ Denied::Needs(_)) => Problem::new(StatusCode::FORBIDDEN, "forbidden", denied).into_response(),
         Err(denied @ Denied::NoToken) => {
@@ -110,4 +116,23 @@ pub async fn require_token(State(access): State<Access>, request: Request, next:
             ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response()
         }
     }
+}
+
+/// Middleware for inside `require_token`. The API screens nobody, so it logs each named token's use of any route that
+/// can show a record. Whoever has the folder's own token can read the folder without the API.
+pub(super) async fn log_use(State(handle): State<Handle>, request: Request, next: Next) -> Response {
+    let known = request.extensions();
+    if let Some((Bearer { name: Some(name), .. }, permission)) = known.get::<(Bearer, Permission)>()
+        && *permission != Permission::Monitor
+        && let Some((ConnectInfo(peer), path)) = known.get::<ConnectInfo<SocketAddr>>().zip(known.get::<MatchedPath>())
+    {
+        let by = handle.actor(&format!("Token {name}"), peer.ip().to_canonical());
+        let route = format!("{} {}", request.method(), path.as_str());
+        match handle.log_acts(&by, vec![(Act::UsedApi, route)]).await {
+            // A revoked device shows no record, and must still take the ruling that reinstates it.
+            Ok(()) | Err(crate::Unavailable::Revoked) => {}
+            Err(cause) => return Problem::from(cause).into_response(),
+        }
+    }
+    next.run(request).await
 }

@@ -66,6 +66,7 @@ pub fn serve(
     let (address, listener) = adopted.map_err(StartError::listening(config.api, "api"))?;
 
     let api = Router::new().nest("/v1", routes::v1()).route("/metrics", get(metrics::metrics));
+    let api = api.route_layer(from_fn_with_state(handle.clone(), access::log_use));
     let api = guarded(api, config, handle.access.clone());
     let api = api.route("/openapi.json", get(async || Json(openapi()))).layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
     let gate = locked::Gate { keyring: handle.keyring.clone(), pages: locked_pages };

@@ -127,6 +127,8 @@ const ROUTES: &[(Permission, &[&str])] = &[
             "POST /staff",
             "POST /staff/protect",
             "POST /staff/role",
+            "GET /staff/log",
+            "GET /staff/log.csv",
             "POST /staff/remove",
             "GET /erasures",
             "POST /erasures",

@@ -77,6 +77,9 @@ pub async fn start(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outco
         "take" => Direction::Take,
         _ => return Err(Problem::no_such_page()),
     };
+    if matches!(direction, Direction::Fill) {
+        visit.desk.handle.log_acts(&visit.actor(), vec![(floodline_node::Act::FilledDrive, String::new())]).await?;
+    }
     visit.desk.transfer.start(visit.device.clone(), visit.desk.host.drives.clone(), direction, drive)?;
     Ok(Redirect::to(ADDRESS))
 }
