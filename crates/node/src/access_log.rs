@@ -24,6 +24,11 @@ const SHARE_FOR_AN_EVENT: u64 = 1024;
 const REPEATS_WITHIN: Duration = Duration::from_secs(3600);
 const MAX_REMEMBERED: usize = 20_000;
 
+/// Whether a desk row is one of the log's.
+pub(crate) fn has_key(key: &[u8]) -> bool {
+    key.starts_with(EVENTS) || key == COUNT
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Act {
     SignedIn,
@@ -181,7 +186,7 @@ impl Handle {
         let write = move |rows: &mut DeskRows| events.iter().try_for_each(|event| rows.log(event));
         match self.desk(write.clone()).await {
             Ok(written) => written?,
-            // The write that finds the drive full fails. From then on the device keeps the desk's rows in memory.
+            // The write that finds the drive full fails. From then on the device keeps the log in memory.
             Err(_) => self.desk(write).await??,
         }
         let mut recent = recent.lock();

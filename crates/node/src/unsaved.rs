@@ -179,7 +179,7 @@ impl Unsaved {
         UnsavedDisk { store, unsaved: self.clone() }
     }
 
-    /// Drops whatever `work` changes, but for sign-ins, and returns the tables that it would have changed.
+    /// Drops whatever `work` changes, but for sign-ins and the access log, and returns the tables that it would have changed.
     pub fn refuse_during<T>(&self, work: impl FnOnce() -> T) -> (T, BTreeSet<Table>) {
         self.changes().refused = Some(BTreeSet::new());
         (work(), self.changes().refused.take().unwrap_or_default())
@@ -194,9 +194,9 @@ struct UnsavedDisk<D> {
 impl<D> UnsavedDisk<D> {
     fn accepts(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) -> bool {
         let changes = &mut *self.unsaved.changes();
-        // Staff must sign in to read, so a sign-in waits in memory as the changes of a read do.
-        let is_sign_in = table == Table::Desk && key.starts_with(SIGN_IN);
-        if let Some(refused) = changes.refused.as_mut().filter(|_| !is_sign_in) {
+        // Staff must sign in to read, so a sign-in and the access log wait in memory as the changes of a read do.
+        let is_for_reading = table == Table::Desk && (key.starts_with(SIGN_IN) || crate::access_log::has_key(key));
+        if let Some(refused) = changes.refused.as_mut().filter(|_| !is_for_reading) {
             refused.insert(table);
             return false;
         }

@@ -54,6 +54,8 @@ fn staff_sign_in_and_out_on_a_full_drive() {
     site.serve("desk");
     let api = site.addresses("desk").api.unwrap();
     assert!(is_staff(api, &later) && !is_staff(api, &earlier));
+    let log = site.run("desk", "access-log");
+    assert!(log.matches("signed_in").count() == 2 && log.contains("wrong_password"), "{log}");
 }
 
 #[test]
