@@ -7,6 +7,7 @@ Entries use the words and the file names of their time. The code now says *segme
 
 - [A handheld's memory, and how far back it remembers names](a-handhelds-memory.md)
 - [A hub's health](a-hubs-health.md)
+- [The access log](access-log.md)
 - [Notes on other districts' records](addenda.md)
 - [The baseline](baseline.md)
 - [What an idle handheld hears](battery.md)
@@ -91,6 +92,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Simulating a province](simulating-a-province.md)
 - [Small and full phones at a border](small-devices-at-borders.md)
 - [Sorting a list as a whole](sorted-lists.md)
+- [Roles for staff](staff-roles.md)
 - [Deriving standing searches from the reports](standing-searches.md)
 - [A stolen publisher cannot hide an edition](stolen-publisher.md)
 - [The storage engine](storage-engine.md)
