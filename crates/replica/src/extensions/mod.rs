@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use floodline_api::{Doubt, Marks, Upgrade};
 use floodline_context::release::Wire;
-use floodline_disk::Disk;
+use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::{Extension, Update};
 
@@ -56,6 +56,15 @@ pub(crate) fn note_notice(disk: &mut dyn Disk, membership: &Membership, (topic, 
         && !membership.is_revoked(author)
     {
         note(disk, topic.extension());
+    }
+}
+
+/// A repair keeps the rulings, and may have lost both copies of the notes on them.
+pub(crate) fn salvage(disk: &mut dyn Disk) {
+    for key in disk.keys(Table::Notices, &[]) {
+        if let Some((Topic::Extension(topic), _)) = decode::<NoticeKey>(&key) {
+            note(disk, topic.extension());
+        }
     }
 }
 

@@ -1,5 +1,4 @@
 use floodline_api::{Reply, Request, Status};
-use floodline_disk::Table;
 use floodline_fleet::Role::{Handheld, Shelter, Truck};
 use floodline_record::{Action, Change, Json, Kind, RecordId, Target, Timestamp, UpdateId, Writer};
 use serde_json::json;
@@ -158,7 +157,7 @@ fn a_concealing_ruling_outlasts_a_repair_and_comes_back_to_its_wiped_author() {
     let pin = (topic(Class::Concealing, 1), bed.devices[0].me.device);
     bed.devices[0].publish(pin.0, &"somebody");
     bed.meet(0, 1);
-    bed.repair(1, |table, _| table == Table::State);
+    bed.repair(1, |table, _| COPIES.contains(&table));
     bed.wipe(0);
     assert_eq!(status(&mut bed, 1).needs_upgrade, upgrade(true));
     bed.meet(0, 1);

@@ -151,6 +151,7 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
     } else if has_lost(&[Table::Notices]) {
         GossipState::salvage(disk);
     }
+    crate::extensions::salvage(disk);
     disk.clear(Table::State, KEYLESS);
 
     if !keeps_view {
