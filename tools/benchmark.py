@@ -179,7 +179,9 @@ class Checkout:
         scratch, log = self.work / f"scratch-{id(trial)}", self.work / f"{trial.name.split('(')[0]}.log"
         scratch.mkdir(exist_ok=True)
         command = ["taskset", "--cpu-list", cores, *NAMESPACE, "bash", "-c", f"ip link set lo up; {trial.command}"]
-        began, environment = time.monotonic(), self.environment | {"TMPDIR": str(scratch), "PYTHONUNBUFFERED": "1"}
+        # The command line remembers what a device has shown it, and refuses a copy of that device that is older.
+        own = {"TMPDIR": str(scratch), "XDG_STATE_HOME": str(scratch), "PYTHONUNBUFFERED": "1"}
+        began, environment = time.monotonic(), self.environment | own
         with log.open("w") as out, subprocess.Popen(command, env=environment, stdout=out, stderr=out) as process:
             is_whole = False
             while process.poll() is None and not is_whole and time.monotonic() < began + trial.limit_s:
