@@ -185,18 +185,18 @@ impl Deltas {
         }
     }
 
-    /// Codes a stored segment, all of which will be sent next. With `must_be_resumable` it stays as it is.
+    /// Codes a stored segment, all of which will be sent next. With `keep_stored` it stays as it is.
     pub fn send(
         &mut self,
         (checks, workers): (&Checks, &Workers),
         span: Span,
         stored: Vec<u8>,
-        must_be_resumable: bool,
+        keep_stored: bool,
     ) -> Job<Coded> {
         let Some(model_bytes @ 1..) = self.agreed_bytes else { return Job::Done(Coded::Stored(stored)) };
         let is_small = stored.len() <= SMALL_SEGMENT_BYTES.max(self.carried / 2);
         self.carried += stored.len();
-        if must_be_resumable || !is_small {
+        if keep_stored || !is_small {
             return Job::Done(lock(&self.sending).send_stored(stored));
         }
         // A run of small segments would keep clients waiting as long as one large one does.
