@@ -128,7 +128,7 @@ impl Exchanges {
             return self.start_load(id, Load::Segment(span), stored, offset);
         }
         let (exchange, length) = (self.get_mut(&id)?, stored.len());
-        // A fast radio would idle while deltas are coded. A paced link saves bytes whatever its rate, as it may be metered.
+        // A fast radio would idle while deltas are coded. A paced link may be metered, so it saves bytes at any rate.
         let is_fast = exchange.loading.rate.outruns_verifying() && !exchange.is_paced();
         let job = exchange.deltas.send(helpers, span, stored, resume_at.is_some() || is_fast);
         exchange.outgoing = Some(Outgoing::Coding(span, length, job));
