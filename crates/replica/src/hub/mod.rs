@@ -246,6 +246,9 @@ impl Hub {
 
 impl Replica {
     pub(crate) fn took_office(&mut self) {
+        if self.me.role == Role::Handheld {
+            self.waiting.defer_strays(&self.membership, self.me.device, self.cx.now);
+        }
         self.hand_in();
         self.ask_again();
         self.place_waiting();

@@ -81,6 +81,17 @@ impl Hub {
 }
 
 impl Waiting {
+    /// A phone has become a hub, as each does for a while when its camp scatters. What it kept of posted phones' writes
+    /// are strays, except for those that their writers now hand in again.
+    pub(super) fn defer_strays(&mut self, membership: &Membership, me: DeviceId, now: Millis) {
+        let is_posted = |id: UpdateId| membership.camp_of(id.writer.device) != membership.camp_of(me);
+        let kept = self.unplaced().filter(|&(id, wait)| is_posted(id) && !wait.was_deferred);
+        let strays = Vec::from_iter(kept.map(|(id, _)| id));
+        if membership.is_divided() && strays.len() > FEW_WRITES {
+            strays.into_iter().for_each(|id| self.note_stray(id, turn_of(me, now)));
+        }
+    }
+
     /// Until when this device leaves a carried write that it finds shown now.
     pub(super) fn end_of_deferral(&self, me: DeviceId, now: Millis) -> Millis {
         if self.len() > FEW_WRITES { turn_of(me, now) } else { now + SEGMENT_COMES_WITHIN }

@@ -82,7 +82,7 @@ pub(super) struct Wait {
     /// Until then it is left for its writer's hub to place.
     deferred_until: Option<Millis>,
     /// No write is deferred twice.
-    was_deferred: bool,
+    pub was_deferred: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -258,6 +258,10 @@ impl Waiting {
     pub(super) fn put_stray(&mut self, disk: &mut dyn Disk, handed: Handed, until: Millis) {
         let id = handed.write.update.id;
         self.put(disk, handed, None);
+        self.note_stray(id, until);
+    }
+
+    pub(super) fn note_stray(&mut self, id: UpdateId, until: Millis) {
         self.writes.change(id, |wait| {
             wait.deliveries = Some(COPIES - 1);
             (wait.deferred_until, wait.was_deferred) = (Some(until), true);
