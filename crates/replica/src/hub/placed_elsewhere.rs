@@ -168,6 +168,7 @@ mod tests {
 
     use super::*;
     use crate::link::LOCAL;
+    use crate::link::message::SyncMessage;
     use crate::log::Handed;
     use crate::testbed::{Testbed, noise};
 
@@ -185,9 +186,13 @@ mod tests {
         let writes = Vec::from_iter((0..count).map(|age| bed.create(WRITER, json!({"age": age}))));
         let writer = bed.devices.pop().unwrap();
         let writes = Vec::from_iter(writes.iter().map(|&id| writer.outbox.handed(&*writer.cx.disk, id).unwrap()));
-        writes.iter().for_each(|handed| bed.devices[PHONE].take_waiting(LOCAL, handed.clone()).unwrap());
         bed.gather();
-        bed.wait(Millis::minutes(3));
+        bed.wait(Millis::minutes(1));
+        let phone = &mut bed.devices[PHONE];
+        writes.iter().for_each(|handed| phone.waiting.put(&mut *phone.cx.disk, handed.clone(), None));
+        let listed = SyncMessage::Keeping(phone.waiting.unplaced_ids().collect());
+        phone.send(phone.links.upstream.unwrap(), listed);
+        bed.wait(Millis::seconds(20));
         (bed, writes)
     }
 
@@ -209,6 +214,17 @@ mod tests {
         assert_eq!(count_placed(&bed), 0);
         bed.skip(LONG_DEFERRAL.1 - LONG_DEFERRAL.0 + DEFERRALS_END_EVERY + Millis::hours(2));
         assert_eq!(count_placed(&bed), writes.len());
+    }
+
+    #[test]
+    fn a_phone_that_becomes_its_own_hub_leaves_the_strays_that_it_kept() {
+        let (mut bed, writes) = joined_by_a_holder_of(FEW_WRITES + 1);
+        bed.scatter();
+        bed.restart(PHONE, false);
+        bed.wait(Millis::minutes(2));
+        let phone = &bed.devices[PHONE];
+        assert!(phone.duty.is_sequencing() && phone.log.meets(&writes[0].needs));
+        assert_eq!((phone.log.vector().get(phone.stream), phone.waiting.len()), (0, writes.len()));
     }
 
     #[test]
