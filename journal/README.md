@@ -58,6 +58,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Reading back an edit, with no hub](loans.md)
 - [One scenario on many machines](many-machines.md)
 - [Mending a store in place](mending-in-place.md)
+- [Mixed versions](mixed-versions.md)
 - [Name search](name-search.md)
 - [Naming a write's past](naming-the-past.md)
 - [Offering a backlog](offering-a-backlog.md)
