@@ -2,7 +2,8 @@
 //!
 //! A record must end up whole at the shelters that hold its first text, and a bundle stays in its own district. So a shelter
 //! that holds a bundle of edits makes an *addendum* for each other district whose records are in it: those texts, with their
-//! writers' proofs. An addendum goes only to carriers that are nearer to that district, and then to every shelter there.
+//! writers' proofs. An addendum goes to carriers that are nearer to that district, and then to every shelter there. The
+//! nearest carrier may come only twice a week, so a camp gives its other vehicles a copy too, if their passes have room.
 //!
 //! A first text may itself be held outside its district, as when its shelter has since joined another. If that shelter lacks
 //! the record's other texts, it sends the first one home as an addendum, which is one text against many.
@@ -93,6 +94,8 @@ pub(crate) enum Hop {
     Last,
     /// It expects to reach the district in this many hours, which is none if it is there.
     Carrier(u8),
+    /// It is a vehicle that knows no better way than this camp, but may pass another camp whose carrier comes sooner.
+    Detour,
 }
 
 impl Hop {
@@ -104,7 +107,7 @@ impl Hop {
     /// device, and yet much further than that other was, shows that the other's route has ended.
     fn outdoes(self, passed_to: Option<u8>) -> bool {
         let is_alike = |other: u8| (other..other.saturating_add(ROUTE_ENDED_HOURS)).contains(&self.hours());
-        self == Self::Last || !passed_to.is_some_and(is_alike)
+        self == Self::Last || (self != Self::Detour && !passed_to.is_some_and(is_alike))
     }
 }
 

@@ -191,6 +191,13 @@ impl Delays {
         peer.0.get(&goal).copied().filter(|&theirs| self.district != Some(district) && theirs < own)
     }
 
+    /// Whether this device is outside a district, and more than one carrier away from it. Nearer than that, every carrier
+    /// that could help is known to go there.
+    pub fn is_far_from(&self, district: DistrictId) -> bool {
+        let is_far = |&hours: &f32| hours >= 4.0 * HOURS_PER_HAND_OVER;
+        self.district != Some(district) && self.hours.get(&Goal::District(district)).is_none_or(is_far)
+    }
+
     /// `camp` is the one that this device is the hub of, if any.
     pub fn advert(&self, camp: Option<CampId>) -> Advert {
         let learnt = self.hours.iter().map(|(&goal, hours)| (goal, (hours.round() as u8).max(1)));

@@ -227,11 +227,12 @@ impl Pushes {
         self.labels.of(id).is_some() && askers.all(|(&asker, _)| camp_of(membership, asker).is_some_and(is_served))
     }
 
-    /// Nothing unless the peer on a link is in the district, or nearer to it than this device is.
+    /// Nothing unless the peer on a link is in the district, or may bring an addendum nearer to it.
     pub fn hop_to(&self, district: DistrictId, peer: &Peer, link: Option<&PushLink>) -> Option<Hop> {
         match peer.role {
             _ if peer.district != Some(district) => {
-                self.delays.shorter_delay(link?.peer_delays.as_ref()?, district).map(Hop::Carrier)
+                let nearer = self.delays.shorter_delay(link?.peer_delays.as_ref()?, district).map(Hop::Carrier);
+                nearer.or((peer.role.is_vehicle() && self.delays.is_far_from(district)).then_some(Hop::Detour))
             }
             Role::Shelter => Some(Hop::Last),
             _ => Some(Hop::Carrier(0)),
