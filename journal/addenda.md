@@ -66,7 +66,7 @@ So we ran the scenario for 576 hours, by repeating its last 240 hours of passes,
 and `WholeAtThree` was the only clause broken. Lack of room does not fully explain that, and it was not traced. Two causes are likely. An addendum expires after ten days even if it has never had a turn, and what is then asked for costs several times as much.
 And six shelters are listed in a district whose addenda never reach them. Keeping an addendum until it has been passed on is the first thing to try.
 
-[A later trace](attempts/addenda-first-copies.md), with cores, found the road that is too small, and two further causes.
+[A later trace](addenda-first-copies.md), with cores, found the road that is too small, and two further causes.
 
 ## Receipts among linked shelters
 
