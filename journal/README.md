@@ -8,6 +8,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [A handheld's memory, and how far back it remembers names](a-handhelds-memory.md)
 - [A hub's health](a-hubs-health.md)
 - [The access log](access-log.md)
+- [First copies of addenda, and fewer asks](addenda-first-copies.md)
 - [Notes on other districts' records](addenda.md)
 - [The baseline](baseline.md)
 - [What an idle handheld hears](battery.md)

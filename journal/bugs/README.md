@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-946 are fixed and 48 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
+947 are fixed and 47 are open. A fix has been tried for 27 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -17,7 +17,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
 - [A fetch can bring a subject that is larger than its stated limit](fetch-passes-its-stated-limit.md)
 - [The fleet's password and root key cannot be changed](fleet-password-cannot-be-changed.md)
-- [A record that another district edited was never whole](foreign-edit-is-never-whole-in-a-tidy-run.md) (partly fixed)
 - [A record from another district is proved by its writers only in part](foreign-record-is-proved-only-in-part.md)
 - [With a forger in the camp, a write can be late to reach three disks](forger-delays-a-write.md)
 - [In a full camp, a new write gets too few copies while spare ones have the room](full-camp-makes-too-few-copies.md) (partly fixed)
@@ -324,6 +323,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [One flipped bit lost everything after the capacity had been raised](flipped-bit-after-more-capacity.md)
 - [One phone's flood kept another's sighting off a pass](flood-takes-the-pass.md)
 - [A live page moved the keyboard to another entry's button](focus-jumps-to-another-button.md)
+- [A record that another district edited was never whole](foreign-edit-is-never-whole-in-a-tidy-run.md)
 - [A forged session token disabled the desk](forged-session-cookie.md)
 - [A hub that was declared lost, and turned up, never had its fetches answered](found-hub-is-never-answered.md)
 - [An imported person's card vanished when she was found](found-import-ends-a-search-in-silence.md)
