@@ -1,11 +1,13 @@
-"""Checks the promises on real processes in three districts. It shares no code with the lab or its checker.
+"""Checks the promises on real processes. It shares no code with the lab or its checker.
 
-    python3 tools/promise-check SCENE FLOODLINE FOLDER SEED    records a run of up to 10 minutes, and checks it
+    python3 tools/promise-check SCENE FLOODLINE FOLDER SEED [LAYOUT]
+                                                               records a run of up to 10 minutes, and checks it
     python3 tools/promise-check judge FOLDER                   checks a recorded run again, and lists every violation
     python3 tools/promise-check doctor FOLDER                  falsifies a recorded run, and expects each lie to be caught
     python3 tools/promise-check upgrade OLD NEW FOLDER SEED    interrupts the migration of an older program's folders
 
-The scenes are short, publisher, uplink, destroyed, stranded, flood, days, phones, attrition, small and volunteers.
+The scenes are short, publisher, rollback, uplink, destroyed, stranded, flood, days, phones, attrition, small and
+volunteers. The layouts are three-districts (the default), one-district, and headquarters, which has three districts too.
 A seed fixes the choices, but not the timing. It needs Linux, root, loop devices, a C compiler, iproute2 and e2fsprogs.
 All traffic stays in private network namespaces.
 """
@@ -19,7 +21,7 @@ from history import History
 from judge import judge
 from scenes import SCENES, Scene
 from upgrade import Upgrade
-from world import World
+from world import LAYOUTS, World
 
 
 def enter_namespaces() -> None:
@@ -38,9 +40,10 @@ def report(folder: Path, examples: int) -> bool:
 
 def main() -> bool:
     match sys.argv[1:]:
-        case [scene, program, folder, seed] if scene in SCENES:
+        case [scene, program, folder, seed, *chosen] if scene in SCENES and set(chosen) <= set(LAYOUTS):
             enter_namespaces()
-            Scene(World(Path(program).resolve(), Path(folder).resolve(), int(seed))).play(scene)
+            layout = chosen[0] if chosen else LAYOUTS[0]
+            Scene(World(Path(program).resolve(), Path(folder).resolve(), int(seed), layout)).play(scene)
             return report(Path(folder), examples=3)
         case ["judge", folder]:
             return report(Path(folder), examples=sys.maxsize)

@@ -21,6 +21,9 @@ def judge(history: History) -> Verdict:
     verdict = Verdict()
     verdict.counts["acknowledged writes"] = len(history.by_id)
     verdict.counts.update(it["how"] for it in history.of["down"] + history.of["loss"])
+    if linked := [it["devices"] for it in history.of["linked"]]:
+        assert max(linked), "no device reached the headquarters"
+        verdict.counts["most links to the headquarters"] = max(linked)
     check_retries(history, verdict)
     Replay(history, verdict).run()
     check_marks(history, verdict)
@@ -69,6 +72,9 @@ def connections(history: History) -> list[tuple[float, float, list[set[str]]]]:
 def check_marks(history: History, verdict: Verdict) -> None:
     """A write cannot be on more devices than any chain of contacts could have reached."""
     spans = connections(history)
+    # A copy at a headquarters counts as a shelter's towards custody, but not towards lasting.
+    headquarters = {name for name, it in history.devices.items() if it["role"] == "headquarters"}
+    marks = (("custodied", 3, history.shelters | headquarters, 1), ("lasting", 6, history.shelters, 3))
 
     def reach(write: Write, until: float) -> set[str]:
         reached = {write.device}
@@ -80,10 +86,10 @@ def check_marks(history: History, verdict: Verdict) -> None:
         return reached
 
     for write in history.by_id.values():
-        for stage, promise, shelters in (("custodied", 3, 1), ("lasting", 6, 3)):
+        for stage, promise, shelters, needed in marks:
             if event := write.told.get(stage):
                 reached = reach(write, event["end"])
-                is_possible = len(reached) >= 3 and len(reached & history.shelters) >= shelters
+                is_possible = len(reached) >= 3 and len(reached & shelters) >= needed
                 verdict.expect(promise, is_possible, event, write, "is", stage, "but can only be on", reached)
                 verdict.counts[f"{stage} before a loss"] += any(event["end"] < it["end"] for it in history.of["loss"])
 

@@ -12,7 +12,7 @@ from clients import Client, Directory, invent_name, staff, tray, visit
 from history import History
 from judge import judge
 from machine import shell, wait_for
-from world import CAMPS, ROUTES, UPLINKS, Device, World
+from world import CAMPS, ROUTES, Device, World
 
 BUSY_DEVICES = ("crag-desk", "crag-1", "mart-1", "moor-1", "quay-1")
 POSTED_PHONES = ("crag-2", "mart-2", "quay-2", "moor-3", "barn-1")
@@ -52,7 +52,7 @@ class Scene:
             founder.open_record()
             founder.sight()
         for device in world.living():
-            if device.name != "crag-spare":
+            if device.name not in ("crag-spare", "base"):
                 self.employ(device)
         for name, number in itertools.product(("mart-desk", "tarn-desk"), range(2)):
             world.spawn(visit, self.devices[name], number)
@@ -60,6 +60,8 @@ class Scene:
         for name in ROUTES:
             world.spawn(self.drive, self.devices[name])
         faults = {self.crash: 4, self.stall: 6, self.cut_off: 6, self.post: 8, self.cut_uplink: 8, self.blackout: 40}
+        if "base" in self.devices:
+            faults |= {self.cut_uplink: 2, self.crash_headquarters: 25}
         for fault, mean_gap_s in faults.items():
             world.spawn(self.repeat, fault, mean_gap_s)
 
@@ -128,10 +130,18 @@ class Scene:
                     phone.home = phone.camp
 
     def cut_uplink(self, rng: random.Random) -> None:
-        number = rng.randrange(len(UPLINKS))
+        number = rng.randrange(len(self.world.uplinks))
         self.world.set_uplink(number, up=False)
         self.world.load_over.wait(rng.choice([1, 5, 15]))
         self.world.set_uplink(number, up=True)
+
+    def crash_headquarters(self, rng: random.Random) -> None:
+        with self.claim(self.devices["base"]) as devices:
+            for base in devices:
+                base.note("linked", devices=len(base.call("GET", "/status").get("neighbours", [])))
+                base.kill(power_cut=True)
+                self.world.load_over.wait(rng.choice([0, 3]))
+                base.start()
 
     def blackout(self, rng: random.Random) -> None:
         camp = rng.choice(["Crag", "Mart", "Quay", "Moor"])
@@ -190,6 +200,17 @@ class Scene:
     def publisher(self) -> None:
         """A publisher loses its disk at peak load, and so does the only vehicle that crosses borders."""
         self.lose_two(self.devices["crag-desk"], self.devices["border-truck"])
+
+    def rollback(self) -> None:
+        """The headquarters, or else a shelter with an uplink, is rolled back as a busy phone is wiped."""
+        old = self.devices.get("base") or self.devices["tarn-desk"]
+        time.sleep(30)
+        old.back_up()
+        time.sleep(40)
+        self.ask_stages()
+        self.devices["mart-1"].lose_disk("wipe")
+        old.lose_disk("roll back")
+        time.sleep(40)
 
     def uplink(self) -> None:
         """A district's only shelter, which has a thin link, and its only truck lose their disks."""
@@ -383,7 +404,7 @@ class Scene:
     def connect(self, up: bool) -> None:
         for device in self.world.living():
             device.move(device.home if up else "")
-        for number in range(len(UPLINKS)):
+        for number in range(len(self.world.uplinks)):
             self.world.set_uplink(number, up)
 
     def survey(self, device: Device, round_number: int) -> None:
@@ -439,6 +460,7 @@ SCENES = {
     for scene in (
         Scene.short,
         Scene.publisher,
+        Scene.rollback,
         Scene.uplink,
         Scene.destroyed,
         Scene.stranded,

@@ -1,4 +1,4 @@
-"""A fleet of real processes in three districts. Each has its own network and disk, and each camp is a bridge."""
+"""A fleet of real processes in eight camps. Each has its own network and disk, and each camp is a bridge."""
 
 import contextlib
 import json
@@ -35,12 +35,17 @@ ROUTES = {
 }
 # The first end dials the second. Two are thin links, one of them across a border, and the last carries everything.
 UPLINKS = [("crag-desk", "quay-desk", "thin"), ("mart-desk", "barn-desk", "thin"), ("tarn-desk", "fell-desk", "full")]
-CAPACITIES = {"handheld": 64_000_000, "truck": 400_000_000, "shelter": 400_000_000}
+CAPACITIES = {"handheld": 64_000_000, "truck": 400_000_000, "shelter": 400_000_000, "headquarters": 400_000_000}
+# The first is the default. The last has three districts too.
+LAYOUTS = ("three-districts", "one-district", "headquarters")
+# Hubs, phones that are not hubs, a camp with no laptop and a lone phone each have a way out to the headquarters.
+ONLINE = ("crag-desk", "tarn-1", "moor-2", "mart-1", "barn-desk", "quay-desk", "dune-1")
 
 
 class World:
-    def __init__(self, program: Path, folder: Path, seed: int) -> None:
-        self.program, self.folder, self.seed = program, folder, seed
+    def __init__(self, program: Path, folder: Path, seed: int, layout: str) -> None:
+        self.program, self.folder, self.seed, self.layout = program, folder, seed, layout
+        self.uplinks = list(UPLINKS)
         self.scratch = folder / "scratch"
         self.scratch.mkdir(parents=True)
         shell(f"mount -t tmpfs tmpfs {self.scratch}")
@@ -60,6 +65,8 @@ class World:
             self.routes["border-truck"] = ["Moor", "Barn", "Dune"]
         self._enrol()
         self._lay_uplinks()
+        if layout == "headquarters":
+            self._found_headquarters()
 
     def _enrol(self) -> None:
         rows = [
@@ -68,14 +75,30 @@ class World:
             for name in names.split()
         ]
         rows += [(name, "truck", "", district) for name, (district, _) in ROUTES.items()]
-        (self.scratch / "list.csv").write_text("\n".join(["name,role,camp,district", *map(",".join, rows)]))
+        is_divided = self.layout != "one-district"
+        lines = (",".join(it if is_divided else it[:3]) for it in [("name", "role", "camp", "district"), *rows])
+        (self.scratch / "list.csv").write_text("\n".join(lines))
         for words in ("fleet create Check", "enrol --csv list.csv", "delegate mart-desk"):
-            shell(f"cd {self.scratch}; {self.program} {words} >>{self.folder}/enrol.log 2>&1")
+            self._coordinate(words)
         for camp, (district, _) in CAMPS.items():
             shell(f"ip link add name {camp} up type bridge mcast_snooping 0")
-            self.note("camp", camp=camp, district=district)
+            self.note("camp", camp=camp, district=district if is_divided else "")
         for name, role, camp, _ in rows:
             Device(self, name, role, camp)
+
+    def _coordinate(self, words: str) -> None:
+        shell(f"cd {self.scratch}; {self.program} {words} >>{self.folder}/enrol.log 2>&1")
+
+    def _found_headquarters(self) -> None:
+        """Each way out reaches the headquarters and nothing else, and is cut like any other uplink."""
+        self._coordinate("enrol base --headquarters 10.3.0.1:7351 --capacity 400MB")
+        Device(self, "base", "headquarters", "").plug("backbone", "wan0", "10.3.0.1")
+        shell("ip link add name internet up type bridge; ip link set backbone master internet")
+        for number, name in enumerate(ONLINE, len(self.uplinks)):
+            self.devices[name].plug(f"sky{number}e1", "wan0", f"10.3.0.{number}")
+            shell(f"ip link set sky{number}e1 master internet; bridge link set dev sky{number}e1 isolated on")
+            self.uplinks.append((name, "base", "full"))
+            self.set_uplink(number, up=True)
 
     def _lay_uplinks(self) -> None:
         for number, (caller, callee, kind) in enumerate(UPLINKS):
@@ -89,9 +112,12 @@ class World:
             self.set_uplink(number, up=True)
 
     def set_uplink(self, number: int, up: bool) -> None:
-        start = self.now()
-        shell(f"ip link set sky{number}e1 " + (f"master sky{number}" if up else "nomaster"))
-        self.note("uplink", start=start, ends=UPLINKS[number][:2], kind=UPLINKS[number][2], up=up)
+        start, (caller, callee, kind) = self.now(), self.uplinks[number]
+        if callee == "base":
+            shell(f"bridge link set dev sky{number}e1 state " + ("forwarding" if up else "disabled"))
+        else:
+            shell(f"ip link set sky{number}e1 " + (f"master sky{number}" if up else "nomaster"))
+        self.note("uplink", start=start, ends=(caller, callee), kind=kind, up=up)
 
     def now(self) -> float:
         """Seconds since the run began, by the devices' clocks."""

@@ -10,7 +10,7 @@ use floodline_fleet::Role;
 use floodline_replica::audit::CopyKind;
 use serde::{Deserialize, Serialize};
 
-const FORMAT: &[u8] = b"floodline history 6\n";
+const FORMAT: &[u8] = b"floodline history 7\n";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
@@ -133,9 +133,13 @@ pub enum What {
     CalledErased {
         record: RecordId,
         is_final: bool,
+        /// A read names no erasure.
+        erasure: Option<u64>,
     },
     /// With a hash of the erasures and their states.
     ListedErasures(u64),
+    /// It said that this erasure of that record has been undone.
+    CalledUndone(RecordId, u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use floodline_api::{Age, DeviceId, Kind, Stage, UpdateId, VersionView};
-use floodline_check::history::{Change, Event, Extent, Owed, OwnWrite, Part, Piece, Shown, Value, View, What, Write};
+use floodline_check::history::{
+    Change, Decision, Event, Extent, Owed, OwnWrite, Part, Piece, Shown, Value, View, What, Write,
+};
 use floodline_check::{Clause, Device, Fate, History, judge};
 use floodline_fleet::Role;
 use floodline_record::Writer;
@@ -730,5 +732,47 @@ fn a_record_that_was_just_read_stays_readable_if_it_fits_whatever_other_disks_th
         tale.show(ANA, &[report], &[report]);
         tale.say_unavailable(ANA, report, false);
         assert_eq!(tale.broken() == [Clause::Availability], is_broken, "{capacity}");
+    }
+}
+
+/// A shelter orders the erasure of its report so many times, and then says that the first order has been undone.
+fn tale_of_an_undo(orders: usize) -> (Tale, UpdateId) {
+    let mut tale = Tale::new();
+    let report = tale.write(SHELTER, None);
+    let record = tale.writes[report].0.record;
+    (0..orders).for_each(|_| tale.tell(SHELTER, What::AskedToDecide(record, Decision::Order)));
+    tale.tell(SHELTER, What::CalledErased { record, is_final: false, erasure: Some(1) });
+    tale.tell(SHELTER, What::AskedToDecide(record, Decision::Undo));
+    tale.tell(SHELTER, What::CalledUndone(record, 1));
+    assert_eq!(tale.broken(), []);
+    (tale, record)
+}
+
+#[test]
+fn a_device_that_has_called_an_erasure_undone_hides_the_record_only_for_another() {
+    for (orders, device, erasure, is_broken) in [
+        (1, SHELTER, None, true),
+        (1, ANA, None, false),
+        (2, SHELTER, None, false),
+        (2, SHELTER, Some(1), true),
+        (2, SHELTER, Some(2), false),
+    ] {
+        let (mut tale, record) = tale_of_an_undo(orders);
+        tale.tell(device, What::CalledErased { record, is_final: false, erasure });
+        assert_eq!(tale.broken() == [Clause::Hidden], is_broken, "{orders} orders, {device:?}, {erasure:?}");
+    }
+}
+
+#[test]
+fn in_the_end_a_read_says_erased_only_if_its_device_lists_an_erasure_that_stands() {
+    for stands in [false, true] {
+        let (mut tale, record) = tale_of_an_undo(2);
+        tale.tell(SHELTER, What::Closing);
+        tale.tell(SHELTER, What::CalledErased { record, is_final: false, erasure: None });
+        if stands {
+            tale.tell(SHELTER, What::CalledErased { record, is_final: false, erasure: Some(2) });
+        }
+        tale.tell(SHELTER, What::ListedErasures(0));
+        assert_eq!(tale.broken().contains(&Clause::Hidden), !stands);
     }
 }

@@ -213,7 +213,7 @@ impl<'h> Judge<'h> {
             What::NamedAwaited(devices) => self.named_awaited(device, *devices, verdict),
             What::Closing => self.closing = Some(self.begin_closing()),
             What::NewSession | What::Unanswered(_) | What::Census => {}
-            What::AskedToDecide(..) | What::CalledErased { .. } | What::ListedErasures(_) => {}
+            What::AskedToDecide(..) | What::CalledErased { .. } | What::CalledUndone(..) | What::ListedErasures(_) => {}
         }
     }
 

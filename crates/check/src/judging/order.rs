@@ -125,7 +125,7 @@ impl<'h> Judge<'h> {
                 && self.is_owed(device, number)
                 && !replaced
                 && !record.uncertain
-                && !self.erasures.may_hide(id)
+                && !self.may_hide(device, id)
             {
                 let listed = search.leads.iter().any(|&(lead, _)| lead == id)
                     || search.views.iter().any(|view| view.record == id);

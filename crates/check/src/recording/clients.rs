@@ -136,7 +136,7 @@ impl Recorder {
                 self.follows(*record).then(|| self.wrote(asked, reduce::edit(*record, edit, written)))
             }
             (&(Request::Read(record) | Request::Fetch(record)), Reply::Reading(Reading::Erased)) => {
-                Some(What::CalledErased { record, is_final: false })
+                Some(What::CalledErased { record, is_final: false, erasure: None })
             }
             (Request::Read(record) | Request::Fetch(record), Reply::Reading(reading)) => {
                 let extent = if matches!(reading, Reading::Whole(_)) { Extent::Whole } else { Extent::Partial };

@@ -31,8 +31,12 @@ impl Recorder {
         for erasure in erasures {
             lock(&self.erasures).insert(erasure.id, records(erasure));
             let is_final = erasure.state == ErasureState::Final;
-            for record in records(erasure).into_iter().filter(|_| erasure.state != ErasureState::Undone) {
-                self.note(at, device, What::CalledErased { record, is_final });
+            for record in records(erasure) {
+                let what = match erasure.state {
+                    ErasureState::Undone => What::CalledUndone(record, erasure.id.0),
+                    _ => What::CalledErased { record, is_final, erasure: Some(erasure.id.0) },
+                };
+                self.note(at, device, what);
             }
         }
         if matches!(reply, Reply::Erasures(_)) {
