@@ -1,6 +1,6 @@
 # The check of 44 real devices counted a text that had died with its writer
 
-Status: traced, and not a fault of the program in that run
+Status: not a bug in the run that was traced
 
 **How it showed.** An independent test runs 44 devices on a patchy radio, and destroys a laptop and a phone together. In some runs a few records end whole at fewer than three shelters.
 

@@ -10,4 +10,4 @@ Status: open, partly fixed
 
 **Fix.** On a handheld that is linked to another camp's shelter, the forms for new records have that camp filled in, where staff can see it. With no shelter in range, nothing tells a device where it is. Edits, imports, visitors' drafts and the API still need the camp to be given.
 
-**Test.** `a_handheld_that_is_set_up_in_another_camp_gives_that_camp_for_its_places` in `crates/lab/tests/desk/places.rs`.
+**Test.** `a_handheld_that_is_set_up_in_another_camp_gives_that_camp_for_its_places` in `crates/lab/tests/desk/places.rs`. `known_bug_a_place_from_the_api_of_a_handheld_in_another_camp_is_in_that_camp`, beside it, is expected to fail.

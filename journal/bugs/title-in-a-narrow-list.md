@@ -10,4 +10,4 @@ Status: open, partly fixed
 
 **Fix.** A lone name is asked about if it is one of a few in capitals, or has only the words of a title. "North Bank" among "Ana Ruiz" and "Jill Banks" cannot be told from a name by the file alone. "Moved to home" is now asked about too, since that may be a care home or a slip.
 
-**Test.** `a_lone_title_in_a_narrow_list_is_asked_about` in `crates/lab/tests/desk/doubtful_cells.rs`.
+**Test.** `a_lone_title_in_a_narrow_list_is_asked_about` in `crates/lab/tests/desk/doubtful_cells.rs`. `known_bug_a_title_that_is_written_like_the_names_beside_it_is_no_person`, beside it, is expected to fail.

@@ -149,6 +149,15 @@ fn a_lone_title_in_a_narrow_list_is_asked_about() {
 }
 
 #[test]
+#[should_panic(expected = "the title is a person")]
+fn known_bug_a_title_that_is_written_like_the_names_beside_it_is_no_person() {
+    let laptop = Laptop::start();
+    give(&laptop, "people?status=missing", "name\nHarper Crossing\nAna Ruiz\nBo Lind\nJill Banks\n");
+    assert_eq!(laptop.hits("Ana Ruiz"), 1);
+    assert_eq!(laptop.hits("Harper Crossing"), 0, "the title is a person");
+}
+
+#[test]
 fn narrowing_finds_a_departed_guest_behind_hundreds_of_namesakes() {
     let laptop = Laptop::start();
     import(&laptop, "rosters", "place,name,age,left\nOld mill,Maria Garcia,81,yes\n");

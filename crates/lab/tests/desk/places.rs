@@ -49,3 +49,15 @@ fn a_handheld_that_is_set_up_in_another_camp_gives_that_camp_for_its_places() {
         assert!(laptop.page(form).source.contains("name=\"camp\" value=\"\""));
     }
 }
+
+#[test]
+#[should_panic(expected = "the place has the camp of its phone's enrolment")]
+fn known_bug_a_place_from_the_api_of_a_handheld_in_another_camp_is_in_that_camp() {
+    let (laptop, visitor) = Laptop::with_neighbour("visitor", &["--role", "handheld", "--camp", "South"]);
+    visitor.comes_to_say("/sighting", "name=\"camp\" value=\"North\"");
+    let sighting =
+        visitor.create(Kind::Sighting, json!({ "name": "Helen Brandt", "status": "alive", "place": "Clinic" }));
+    let path = format!("/records/{sighting}");
+    laptop.comes_to_say(&path, "Clinic");
+    assert!(laptop.page(&path).text().contains("Clinic (North)"), "the place has the camp of its phone's enrolment");
+}

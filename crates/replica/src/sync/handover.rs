@@ -341,6 +341,26 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the laptop that is no hub got nothing")]
+    fn known_bug_a_full_shelter_hands_its_writes_to_a_second_laptop_that_it_cannot_dial() {
+        let is_handed_over = |lister_is_hub: bool| {
+            let mut bed = Testbed::new(&[Shelter, Shelter, Shelter]);
+            let sighting = bed.create(2, json!({"name": "Ana Ruiz", "text": noise(1, 3000)}));
+            bed.restart(2, true);
+            let full = bed.devices.pop().unwrap();
+            bed.gather();
+            bed.wait(Millis::minutes(1));
+            let lister = bed.devices.iter().position(|it| it.duty.is_sequencing() == lister_is_hub).unwrap();
+            (bed.unreachable, bed.listing) = (vec![0, 1], vec![lister]);
+            bed.devices.push(full);
+            bed.wait(Millis::minutes(2));
+            holds(&bed.devices[lister], &[sighting])
+        };
+        assert!(is_handed_over(true));
+        assert!(is_handed_over(false), "the laptop that is no hub got nothing");
+    }
+
+    #[test]
     fn a_full_device_refuses_every_link_but_a_handover() {
         let mut bed = Testbed::new(&[Shelter, Truck]);
         bed.restart(0, true);
