@@ -11,4 +11,4 @@ A laptop behind NAT that is not its camp's hub still gets nothing this way.
 
 **Cost.** A beacon has one more byte. The listing hub repeats the handover about once a minute, which sends only the labels of what it already has.
 
-**Test.** `a_full_shelter_hands_its_writes_to_a_shelter_that_it_cannot_dial` in `crates/replica/src/sync/handover.rs`. `known_bug_a_full_shelter_hands_its_writes_to_a_second_laptop_that_it_cannot_dial`, beside it, is expected to fail. It has not been tried on real processes.
+**Test.** `a_full_shelter_hands_its_writes_to_a_shelter_that_it_cannot_dial` in `crates/replica/src/sync/handover.rs`. `known_bug_a_full_shelter_hands_its_writes_to_a_second_laptop_that_it_cannot_dial`, beside it, is expected to fail. In two runs on real processes, a hub behind NAT got the sighting of a shelter on a full ext4 drive.

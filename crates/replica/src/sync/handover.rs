@@ -353,6 +353,7 @@ mod tests {
             let lister = bed.devices.iter().position(|it| it.duty.is_sequencing() == lister_is_hub).unwrap();
             (bed.unreachable, bed.listing) = (vec![0, 1], vec![lister]);
             bed.devices.push(full);
+            crate::camp::election::reconsider(&mut bed.devices[2].cx);
             bed.wait(Millis::minutes(2));
             holds(&bed.devices[lister], &[sighting])
         };
