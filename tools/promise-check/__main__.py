@@ -8,6 +8,7 @@
 
 The scenes are short, publisher, rollback, uplink, destroyed, stranded, flood, days, phones, attrition, small and
 volunteers. The layouts are three-districts (the default), one-district, and headquarters, which has three districts too.
+With FLOODLINE:NEXT in place of one program, half of the devices are upgraded to NEXT under load.
 A seed fixes the choices, but not the timing. It needs Linux, root, loop devices, a C compiler, iproute2 and e2fsprogs.
 All traffic stays in private network namespaces.
 """
@@ -43,7 +44,8 @@ def main() -> bool:
         case [scene, program, folder, seed, *chosen] if scene in SCENES and set(chosen) <= set(LAYOUTS):
             enter_namespaces()
             layout = chosen[0] if chosen else LAYOUTS[0]
-            Scene(World(Path(program).resolve(), Path(folder).resolve(), int(seed), layout)).play(scene)
+            programs = [Path(it).resolve() for it in program.split(os.pathsep)]
+            Scene(World(programs, Path(folder).resolve(), int(seed), layout)).play(scene)
             return report(Path(folder), examples=3)
         case ["judge", folder]:
             return report(Path(folder), examples=sys.maxsize)

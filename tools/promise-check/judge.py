@@ -21,6 +21,7 @@ def judge(history: History) -> Verdict:
     verdict = Verdict()
     verdict.counts["acknowledged writes"] = len(history.by_id)
     verdict.counts.update(it["how"] for it in history.of["down"] + history.of["loss"])
+    verdict.counts.update("upgrades" for _ in history.of["upgrade"])
     if linked := [it["devices"] for it in history.of["linked"]]:
         assert max(linked), "no device reached the headquarters"
         verdict.counts["most links to the headquarters"] = max(linked)

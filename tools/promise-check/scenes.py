@@ -12,7 +12,7 @@ from clients import Client, Directory, invent_name, staff, tray, visit
 from history import History
 from judge import judge
 from machine import shell, wait_for
-from world import CAMPS, ROUTES, Device, World
+from world import CAMPS, CAPACITIES, ROUTES, Device, World
 
 BUSY_DEVICES = ("crag-desk", "crag-1", "mart-1", "moor-1", "quay-1")
 POSTED_PHONES = ("crag-2", "mart-2", "quay-2", "moor-3", "barn-1")
@@ -62,6 +62,8 @@ class Scene:
         faults = {self.crash: 4, self.stall: 6, self.cut_off: 6, self.post: 8, self.cut_uplink: 8, self.blackout: 40}
         if "base" in self.devices:
             faults |= {self.cut_uplink: 2, self.crash_headquarters: 25}
+        if world.next_program != world.program:
+            world.spawn(self.upgrade_half)
         for fault, mean_gap_s in faults.items():
             world.spawn(self.repeat, fault, mean_gap_s)
 
@@ -79,6 +81,19 @@ class Scene:
                 truck.move("")
             if over.wait(rng.uniform(0.3, 1.5)):
                 return
+
+    def upgrade_half(self) -> None:
+        """Every second device of each role is killed in turn, and comes back with the next program."""
+        rng = self.world.rng("upgrades")
+        chosen = [it for role in CAPACITIES for it in self.world.living(role)[rng.randrange(2) :: 2]]
+        for device in rng.sample(chosen, len(chosen)):
+            self.world.load_over.wait(rng.uniform(1, 4))
+            with device.fault_lock:
+                if device.in_service:
+                    device.kill(power_cut=rng.random() < 0.5)
+                    device.program = self.world.next_program
+                    device.note("upgrade")
+                    device.start()
 
     # Passing faults
 

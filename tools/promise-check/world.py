@@ -43,8 +43,10 @@ ONLINE = ("crag-desk", "tarn-1", "moor-2", "mart-1", "barn-desk", "quay-desk", "
 
 
 class World:
-    def __init__(self, program: Path, folder: Path, seed: int, layout: str) -> None:
-        self.program, self.folder, self.seed, self.layout = program, folder, seed, layout
+    def __init__(self, programs: list[Path], folder: Path, seed: int, layout: str) -> None:
+        """Every device starts with the first program. Some are upgraded to the last."""
+        self.program, self.next_program = programs[0], programs[-1]
+        self.folder, self.seed, self.layout = folder, seed, layout
         self.uplinks = list(UPLINKS)
         self.scratch = folder / "scratch"
         self.scratch.mkdir(parents=True)
@@ -169,7 +171,7 @@ class World:
 class Device:
     def __init__(self, world: World, name: str, role: str, home: str) -> None:
         self.world, self.name, self.role, self.home = world, name, role, home
-        self.index = len(world.devices) + 1
+        self.index, self.program = len(world.devices) + 1, world.program
         self.camp = self.settings = self.token = ""
         self.disks_lost, self.in_service = 0, False
         self.capacity = CAPACITIES[role]
@@ -214,7 +216,7 @@ class Device:
 
     def _command(self, folder: Path, *words: str) -> list[str]:
         clock = [f"LD_PRELOAD={self.world.scratch}/clock.so", f"CLOCK_OFFSET_FILE={self.world.scratch}/offset"]
-        return [*self.enter.split(), "env", *clock, str(self.world.program), "--data", str(folder), *words]
+        return [*self.enter.split(), "env", *clock, str(self.program), "--data", str(folder), *words]
 
     def run(self, *words: str) -> subprocess.CompletedProcess[str]:
         command = self._command(self.folder if self.in_service else self.enrolment, *words)
