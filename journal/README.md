@@ -7,6 +7,7 @@ Entries use the words and the file names of their time. The code now says *segme
 
 - [A handheld's memory, and how far back it remembers names](a-handhelds-memory.md)
 - [A hub's health](a-hubs-health.md)
+- [The access log](access-log.md)
 - [Notes on other districts' records](addenda.md)
 - [The baseline](baseline.md)
 - [What an idle handheld hears](battery.md)
@@ -91,11 +92,13 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Simulating a province](simulating-a-province.md)
 - [Small and full phones at a border](small-devices-at-borders.md)
 - [Sorting a list as a whole](sorted-lists.md)
+- [Roles for staff](staff-roles.md)
 - [Deriving standing searches from the reports](standing-searches.md)
 - [A stolen publisher cannot hide an edition](stolen-publisher.md)
 - [The storage engine](storage-engine.md)
 - [The log: streams of hubs, sealed into slices](streams-and-slices.md)
 - [The lab: one engine, with a clock for each camp](the-lab.md)
+- [The whole province, and the last full-size runs](the-whole-province.md)
 - [Thin links](thin-links.md)
 - [Three disks in two minutes](three-disks-in-two-minutes.md)
 - [One estimate of the time](time-estimate.md)

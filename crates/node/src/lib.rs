@@ -5,7 +5,9 @@
 //! waiting, sync once, and act. The other does the waiting on sockets. Clients reach the first through a
 //! [`Handle`], as the HTTP API does, and other devices reach it through its [`Surroundings`].
 
+mod access_log;
 mod admission;
+mod background;
 mod changes;
 mod config;
 mod desk_backup;
@@ -35,6 +37,7 @@ mod tokens;
 mod turns;
 mod unsaved;
 
+pub use access_log::{AccessEvent, Act, Actor};
 pub use admission::Overloaded;
 pub use changes::{Change, Changes};
 pub use config::{Config, ThinLink};
@@ -44,13 +47,15 @@ pub use ending::{Ending, Extent, KeyKept};
 pub use field::Caller;
 pub use floodline_replica::{
     Annulment, Archived, Bookmark, BoxId, Consignment, Enrolled, Freight, Loaded, Readers, Ruled, Source, Undone,
-    Unloaded, WIRE_VERSION, confirm_as_fleet, unload_in_rounds,
+    Unloaded, WIRE_VERSION, Wire, confirm_as_fleet, unload_in_rounds,
 };
-pub use floodline_store::Syncing;
+pub use floodline_store::{FORMAT as STORE_FORMAT, Syncing};
 pub use floodline_vault::{Credential, FolderKey, Vault};
 pub use folder::{Addresses, Folder, FolderError, store_key};
 pub use handle::{Event, Handle, Unavailable};
-pub use http::{Access, Denied, bearer_token, openapi, require_token, serve_connections};
+pub use http::{
+    Access, Bearer, Denied, authorise, bearer_token, openapi, permission_for, require_token, serve_connections,
+};
 pub use joining::{Code, Invitation, InviteError, JoinError, OpenInvitation, join, rejoin};
 pub use key_files::FleetFile;
 pub use keyring::Keyring;

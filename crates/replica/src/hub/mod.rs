@@ -133,6 +133,7 @@ struct Member {
     gap: Option<Gap>,
     /// Its writes that were refused for lack of room.
     refused: Vec<UpdateId>,
+    brought: placed_elsewhere::Brought,
 }
 
 impl Member {
@@ -158,6 +159,7 @@ impl Member {
             asked: AskedOfWriter::default(),
             gap: None,
             refused: Vec::new(),
+            brought: Default::default(),
         }
     }
 }

@@ -37,6 +37,7 @@ use floodline_record::UpdateId;
 use self::annexes::Annexes;
 use self::blocked::Unblocking;
 use self::bodies::Loading;
+pub(crate) use self::carrying::IdRuns;
 pub(crate) use self::deltas::PastLinks;
 pub(crate) use self::memory_relay::{MemoryRelay, memory_allowance, segment_allowance};
 pub(crate) use self::pieces::Partials;
@@ -53,6 +54,7 @@ use crate::custody::copies::Copying;
 use crate::districts::Scope;
 use crate::gossip::state::{NoticeKey, Topic, Versions};
 use crate::headquarters::{self, HINT_UNLESS_SEALED_WITHIN, HintsSent};
+use crate::hub::intake::can_place_now;
 use crate::hub::{Waiting, signer};
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, SyncMessage, Urgency};
@@ -528,6 +530,7 @@ impl Replica {
         exchange.ration.finish_receiving(&mut self.cx);
         let peer = self.links.peer(id).map(|peer| (peer.device, peer.role));
         if let Some(peer) = peer.filter(|_| exchange.is_on_route && self.me.role != Role::Shelter) {
+            self.transit.needs.note_source(peer.0, exchange.peer_drained);
             // A contact that ended early may not have shown what the peer has, or what it wants for others.
             if exchange.feeding.is_some() || !exchange.confirmed.is_empty() {
                 let others = exchange.relaying.take().into_iter().flat_map(Relaying::into_needs).collect();
@@ -581,8 +584,10 @@ impl Replica {
             self.start_exchange(id, Shared::default());
         }
         let shows_progress = matches!(message, SyncMessage::Have(_) | SyncMessage::Drained);
-        // This device's own news comes before what it fetches for others.
-        let is_time_to_ask = matches!(message, SyncMessage::Drained);
+        // This device's own news usually comes before what it fetches for others.
+        let asks_first = || self.links.peer(id).is_some_and(|peer| self.transit.needs.asks_first(peer.device));
+        let is_time_to_ask =
+            matches!(message, SyncMessage::Drained) || (matches!(message, SyncMessage::Join { .. }) && asks_first());
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         match message {
             SyncMessage::Join { mut follow, omitted, versions, answers, overdue, wants_everything } => {
@@ -701,7 +706,7 @@ impl Replica {
                 exchange.waiting_due.retain(|write| !exchange.kept_by_peer.contains(write));
             }
             SyncMessage::Relay(request) => {
-                exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone())?)
+                exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone(), !exchange.drained)?)
             }
             SyncMessage::StopRelaying => exchange.relaying.iter_mut().for_each(Relaying::stop),
             SyncMessage::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
@@ -783,9 +788,11 @@ impl Replica {
             SyncMessage::Unasked(_) => return Err(Fault::OutOfTurn),
             SyncMessage::Push(message) => exchange.loading.pushing.receive(message)?,
             SyncMessage::Want(wanted, had) => {
-                let peer = self.links.peer(id).ok_or(Fault::OutOfTurn)?.device;
+                let peer = self.links.peer(id).ok_or(Fault::OutOfTurn)?;
                 for load in exchange.loading.take_want(&wanted, &had)? {
-                    self.peer_copies.note(self.cx.now, peer, load);
+                    self.peer_copies.note(self.cx.now, peer.device, load);
+                    self.addenda
+                        .note_peer_has(load, |to| self.pushes.hop_to(to, peer, Some(&exchange.loading.pushing)));
                 }
             }
             SyncMessage::WantSegments(spans) => exchange.loading.enclose(&self.log, &self.memory_relay, &spans)?,
@@ -811,11 +818,16 @@ impl Replica {
                 self.room,
                 &mut self.links,
                 id,
-                writes,
+                &writes,
             ),
-            SyncMessage::WillCarry(writes) => self.exchanges.queue_carried(&self.waiting, id, writes),
-            SyncMessage::Carried(handed) => self.take_carried(id, *handed)?,
-            SyncMessage::Overtaking(handed) => self.take_overtaker(id, *handed)?,
+            SyncMessage::WillCarry(writes) => self.exchanges.queue_carried(&self.waiting, id, &writes),
+            SyncMessage::Carried(writes) => writes.into_iter().try_for_each(|it| self.take_carried(id, it))?,
+            // One that cannot be placed yet is not kept, since it will come in its segment after all that it depends on.
+            SyncMessage::Overtaking(handed) => {
+                if !self.log.heads().has(handed.write.update.id) && can_place_now(&self.duty, &self.log, &handed) {
+                    self.take_waiting(id, *handed)?;
+                }
+            }
             SyncMessage::WantReceipts(streams) => self.hub.share_receipts(
                 signer!(self),
                 &mut self.cx,
@@ -970,7 +982,8 @@ impl Replica {
                 .next_waiting(&*self.cx.disk, (self.duty, &mut self.hub), &mut self.exchanges, id)
                 .or_else(|| self.next_bulk(id));
         }
-        if !exchange.carried_due.is_empty() {
+        // A carried write takes the room of twenty summaries, and cannot be shown yet. Only a phone's are in enough danger.
+        if !exchange.carried_due.is_empty() && (self.me.role == Role::Handheld || !exchange.ration.is_in_force()) {
             return self.exchanges.next_carried(&*self.cx.disk, &mut self.waiting, id).or_else(|| self.next_bulk(id));
         }
         if !exchange.overtakers.is_empty() {
@@ -993,7 +1006,10 @@ impl Replica {
                 let has_answer = urgency == Some(Urgency::Asked);
                 let is_notices_turn = !has_answer && (is_overdue || self.has_asks_due(id));
                 let notice = if is_notices_turn { self.next_notice(id) } else { None };
-                if let Some(other) = notice.or_else(|| self.next_load(id)) {
+                let other = notice.or_else(|| self.next_load(id));
+                if let Some(other) =
+                    other.or_else(|| self.exchanges.next_carried(&*self.cx.disk, &mut self.waiting, id))
+                {
                     let exchange = self.exchanges.get_mut(&id)?;
                     exchange.ration.spend(exchange.bytes_begun_by(&other));
                     return Some(other);
