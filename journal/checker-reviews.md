@@ -974,3 +974,29 @@ The first run of the desk's case failed on the totals, and its polling also pass
 | [The outside judge that follows `spared`](attempts/outside-cases-unseen-text.md) | AS STRICT. Only a spared text is exempt, it must then be shown, and the new P29 condition includes the old one. It would not notice a device that spared a text which it had, but which no client had read. That loses nothing |
 
 Nobody checked here an upgrade, a standby, a metered link, the other scenes of `tools/promise-check`, photos or guests under erasure, or the desk's own form for erasing. No Rust test was run.
+
+## A thirtieth review: the changes for release 0.3.0
+
+This review is model-made, by reading. It covers the changes since `f9cbe280`. No failing test was deleted, and no seed was changed. [What was run beside it](checking-release-0-3-0.md) has a file of its own.
+
+| change | verdict |
+| --- | --- |
+| In `crates/desk/src/outside.rs`, `a_flood_of_searches_has_the_device_for_half_of_the_time_and_the_rest_are_refused` and `searches_give_way_to_other_work_and_are_not_starved_by_it` have gone, with the pacing that they tested | AS STRICT for the new design. `of_a_flood_of_searches_a_few_run_at_once_and_those_that_wait_too_long_are_refused` has the refusals, and `a_flood_has_all_of_an_idle_thread_and_a_twentieth_of_a_busy_one`, in `crates/node/src/background.rs`, has the giving way. Both are exact, where the old tests allowed ranges. As before, neither shows that a real device knows when it is busy |
+| `a_device_of_another_wire_version_is_named_while_it_is_in_range` became `a_device_from_before_the_base_version_is_named_while_it_is_in_range` (`crates/replica/src/link/release.rs`) | AS STRICT. A later version is no longer refused, and `crates/replica/src/extensions/tests.rs` demands that it links |
+| `garbled_stalling_and_foreign_peers_hold_nobody_up` (`crates/cli/tests/cli/bad_input.rs`) expects the log to name an older version, in place of a later one | STRICTER. It sends noise after both bytes |
+| `crates/lab/tests/desk/casework.rs` waits for "no unread messages" | AS STRICT. The message must still be gone at once, and the page may now say that it is still looking |
+| `crates/cli/tests/cli/locks.rs` waits for a stolen copy's own address | STRICTER. The copy's folder has the original's address at first, so the old test could ask the wrong process. The copy must still be locked |
+| `crates/lab/tests/lab/hostile_peers/noise.rs` follows the new handshake | AS STRICT |
+| `crates/lab/src/hostile/world.rs` and `crates/lab/src/hostile/upgrades.rs` add `--mixed-versions` | STRICTER. It is off by default, and has its own random numbers, so each seed keeps its world |
+| `crates/lab/tests/stories/mended/export-stays-on-a-truck-that-had-its-core.story` and `crates/lab/tests/stories/mended/truck-takes-the-same-bundles-again.story` must pass | STRICTER. Their steps are those of the open stories. The second ends the regression that the twenty-eighth review marked |
+| `crates/lab/tests/stories/mended/short-passes-free-a-full-hub.story` | AS STRICT. Only a comment changed |
+| `a_shelter_asks_for_a_note_whose_addendum_was_lost` (`crates/replica/src/bodies/addenda_tests.rs`) skips 481 hours in place of 241 | AS STRICT. An addendum now lives for 480 hours, and the time in which the shelter must ask is the same |
+| `crates/lab/tests/desk/care.rs` checks two more pages | STRICTER |
+| `crates/replica/src/sync/transit/tests.rs`, `crates/replica/src/testbed.rs` and `crates/cli/tests/cli/scopes.rs` follow new signatures | AS STRICT |
+
+The author of this review also changed two checkers, and nobody else has reviewed that.
+
+| change | what it does |
+| --- | --- |
+| `crates/check/src/judging/erasures.rs`, with `crates/check/src/judging/order.rs` and `crates/check/src/judging/mod.rs` | It judges an undo. A device may hide a record, or leave it out of a search, only if there can be an erasure of it that the device has not called undone, or one that was confirmed. In the end, a read may say `erased` only if that device lists an erasure that stands. Each new condition includes the old one. Two tests on made-up histories show it failing. No planted bug does |
+| `tools/promise-check/world.py`, `tools/promise-check/scenes.py`, `tools/promise-check/judge.py` and `tools/promise-check/__main__.py` | They add two layouts, the scene `rollback`, and upgrades under load. With one program in the default layout, the faults and every check are as they were. A headquarters' links are recorded with their cuts, and are cut for the last survey, so P3 and P6 are as strict there as elsewhere |
