@@ -19,6 +19,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [A handheld that has shown what no log has](carrying-on.md)
 - [Charging simulated devices for computing](charging-for-computing.md)
 - [Changes to the fault tests, reviewed](checker-reviews.md)
+- [Checking release 0.3.0 from outside](checking-release-0-3-0.md)
 - [Checking the promises](checking-the-promises.md)
 - [Comparing names part by part](comparing-names.md)
 - [Fewer segments, and cores first at home](cores-first.md)

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-947 are fixed and 47 are open. A fix has been tried for 27 of the open ones, which are marked "tried" or "partly fixed".
+947 are fixed and 48 are open. A fix has been tried for 27 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -10,7 +10,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A burst of text that does not compress is late to three disks on a slow radio](burst-outruns-a-slow-radio.md)
 - [Phones and vehicles drop fetched texts and logged editions without receipts](cached-copies-go-without-receipts.md)
 - [A change to a draft that 0.2.0 accepted is not called late](change-after-an-old-acceptance-is-not-late.md)
-- [The check of 44 real devices counted a text that had died with its writer](chaos-counts-a-text-that-died.md) (traced, and not a fault of the program in that run)
 - [A camp of 200 that loses its laptop under a backlog takes many minutes to recover](crowd-loses-its-laptop-under-a-backlog.md)
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
 - [A false claim can make a phone's copy of a busy record differ](false-claim-without-advice.md) (tried)
@@ -42,6 +41,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A repaired device withholds every earlier record for one lost update](repaired-device-withholds-every-record.md) (tried)
 - [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md) (tried)
 - [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
+- [A phone's search times out behind its camp's summaries](search-times-out-behind-summaries.md)
 - [A text that was written together with another guest's is not destroyed](text-shared-with-another-guest-is-not-destroyed.md)
 - [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
 - [Asks for notes from afar kept texts in their camps](texts-stay-put-in-an-untidy-province.md) (partly fixed)
@@ -50,6 +50,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
 - [A write stays on a truck once damage has taken its signature and the segment before it](whole-write-stays-on-a-damaged-truck.md) (partly fixed)
 - [A search costs more the wider the roster that it hits](wide-roster-slows-its-searches.md)
+- [A wiped laptop goes on refusing a session that had seen over about 250 writers](wiped-laptop-had-shown-too-many-writers.md)
 - [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md) (partly fixed)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (partly fixed)
 
@@ -68,6 +69,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 
 ## Shown not to be bugs
 
+- [The check of 44 real devices counted a text that had died with its writer](chaos-counts-a-text-that-died.md)
 - [A clock past the year 9999 makes every request panic](far-future-clock-panics.md)
 
 ## Fixed
