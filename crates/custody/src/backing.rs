@@ -11,7 +11,8 @@ use floodline_membership::Membership;
 use floodline_record::DeviceId;
 
 use super::Holders;
-use super::holdings::{BodyRange, Census, Holdings};
+use super::holdings::BodyRange;
+use super::pledgers::Pledgers;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Backing {
@@ -37,17 +38,15 @@ impl Backings {
         self.0.get_mut().clear();
     }
 
-    /// It is quickest for ranges that are taken in order.
     pub fn reader<'a>(
         &'a self,
         membership: &'a Membership,
-        receipts: &'a BTreeMap<DeviceId, Holdings>,
+        pledgers: &'a Pledgers,
     ) -> impl FnMut(BodyRange) -> Backing {
-        let mut census = None;
         move |body_range| {
             *self.0.borrow_mut().entry(body_range).or_insert_with(|| {
-                let census = census.get_or_insert_with(|| Census::among(receipts, |it| can_back(membership, it)));
-                match Holders::sufficient(membership, census.holders(body_range)) {
+                let backers = pledgers.of(body_range).into_iter().filter(|&it| can_back(membership, it));
+                match Holders::sufficient(membership, backers) {
                     holders if !holders.has_shelter() => Backing::NoShelter,
                     holders if !holders.relieve(Role::Handheld) => Backing::Short,
                     holders if !holders.is_spread() => Backing::Firm,

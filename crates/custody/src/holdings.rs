@@ -1,12 +1,10 @@
 //! Which positions a device holds whole, by range.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodline_context::Checks;
 use floodline_context::version::{Span, Stream, VersionVector};
 pub use floodline_log::Lane;
-use floodline_record::DeviceId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The updates of one lane within a span.
@@ -178,6 +176,12 @@ impl Holdings {
         self.0[from..].iter().copied().take_while(move |run| run.span.stream == stream)
     }
 
+    /// The runs in one lane of one stream.
+    pub(crate) fn spans_in(&self, stream: Stream, lane: Lane) -> impl Iterator<Item = Span> {
+        let from = self.0.partition_point(|run| (run.span.stream, run.lane as u8) < (stream, lane as u8));
+        self.0[from..].iter().take_while(move |run| run.span.stream == stream && run.lane == lane).map(|run| run.span)
+    }
+
     /// The last position that is held in each stream.
     pub fn last_positions(&self) -> impl Iterator<Item = (Stream, u32)> {
         self.by_stream().map(|(stream, runs)| (stream, runs.iter().fold(0, |last, run| run.span.last.max(last))))
@@ -256,49 +260,12 @@ impl<'de> Deserialize<'de> for Holdings {
     }
 }
 
-/// Says who holds each of many ranges. Each search of a device's holdings starts where its last one ended, so ranges
-/// that are taken in order cost a comparison or two for each device.
-pub struct Census<'a> {
-    all: &'a BTreeMap<DeviceId, Holdings>,
-    /// Made at the first question, which often never comes.
-    cursors: Option<Vec<(DeviceId, &'a [BodyRange], usize)>>,
-}
-
-impl<'a> Census<'a> {
-    pub fn new(all: &'a BTreeMap<DeviceId, Holdings>) -> Self {
-        Self { all, cursors: None }
-    }
-
-    /// Of only the devices that are wanted.
-    pub fn among(all: &'a BTreeMap<DeviceId, Holdings>, is_wanted: impl Fn(DeviceId) -> bool) -> Self {
-        Self { all, cursors: Some(Self::cursors(all).filter(|cursor| is_wanted(cursor.0)).collect()) }
-    }
-
-    fn cursors(all: &BTreeMap<DeviceId, Holdings>) -> impl Iterator<Item = (DeviceId, &[BodyRange], usize)> {
-        let holders = all.iter().filter(|(_, holdings)| !holdings.0.is_empty());
-        holders.map(|(&device, holdings)| (device, &holdings.0[..], 0))
-    }
-
-    pub fn holders(&mut self, body_range: BodyRange) -> impl Iterator<Item = DeviceId> {
-        let is_before = move |&run: &BodyRange| end(run) < start(body_range);
-        let cursors = self.cursors.get_or_insert_with(|| Self::cursors(self.all).collect());
-        cursors.iter_mut().filter_map(move |(device, runs, at)| {
-            if runs[..*at].last().is_some_and(|previous| !is_before(previous)) {
-                *at = runs[..*at].partition_point(is_before);
-            }
-            let mut stride = 1;
-            while runs.get(*at + stride - 1).is_some_and(is_before) {
-                (*at, stride) = (*at + stride, 2 * stride);
-            }
-            *at += runs[*at..runs.len().min(*at + stride - 1)].partition_point(is_before);
-            runs.get(*at).is_some_and(|&run| contains(run, body_range)).then_some(*device)
-        })
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use floodline_context::rows::{decode, encode};
+    use floodline_record::DeviceId;
 
     use super::*;
 
@@ -307,7 +274,7 @@ mod tests {
     }
 
     #[test]
-    fn holdings_are_encoded_as_a_map_of_ranges_and_a_census_agrees_with_them() {
+    fn holdings_are_encoded_as_a_map_of_ranges_and_cover_the_same_positions() {
         use rand_chacha::rand_core::{RngCore, SeedableRng};
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let mut draw = || {
@@ -325,12 +292,10 @@ mod tests {
         assert_eq!(decode(&encode(&map)), Some(holdings.clone()));
         assert_eq!(Holdings::from_iter(inserted), holdings);
 
-        let all = BTreeMap::from([(DeviceId(1), holdings.clone())]);
-        let mut census = Census::new(&all);
         for asked in (0..2000).map(|_| draw()) {
             let ranges = &map[&asked.span.stream][asked.lane as usize];
             let is_held = (asked.span.first..=asked.span.last).all(|n| ranges.has(n));
-            assert_eq!((holdings.covers(asked), census.holders(asked).count()), (is_held, usize::from(is_held)));
+            assert_eq!(holdings.covers(asked), is_held);
         }
     }
 

@@ -13,6 +13,7 @@ pub mod holdings;
 #[cfg(test)]
 mod model;
 pub mod notices;
+mod pledgers;
 pub mod release;
 pub mod sheltered;
 mod unpacked;
@@ -75,6 +76,26 @@ impl Standing {
     }
 }
 
+fn living(membership: &Membership, device: DeviceId) -> Option<&Claims> {
+    membership.get(device).filter(|_| !membership.is_lost(device))
+}
+
+/// Counts distinct sites up to [`COPIES`], without allocating.
+#[derive(Default)]
+struct FewSites {
+    sites: [Option<Site>; COPIES],
+    count: usize,
+}
+
+impl FewSites {
+    fn add(&mut self, site: Option<Site>) {
+        if site.is_some() && self.count < COPIES && !self.sites.contains(&site) {
+            self.sites[self.count] = site;
+            self.count += 1;
+        }
+    }
+}
+
 /// The devices known to hold something whole, firmest first. Those declared lost do not count.
 pub struct Holders<'a> {
     membership: &'a Membership,
@@ -83,8 +104,10 @@ pub struct Holders<'a> {
 
 impl<'a> Holders<'a> {
     pub fn new(membership: &'a Membership, devices: impl IntoIterator<Item = DeviceId>) -> Self {
-        let living = devices.into_iter().filter(|&device| !membership.is_lost(device));
-        let mut devices: Vec<_> = living.filter_map(|device| membership.get(device)).collect();
+        Self::of_living(membership, devices.into_iter().filter_map(|device| living(membership, device)).collect())
+    }
+
+    fn of_living(membership: &'a Membership, mut devices: Vec<&'a Claims>) -> Self {
         devices.sort_by_key(|device| (std::cmp::Reverse(device.role), device.device));
         devices.dedup_by_key(|device| device.device);
         Self { membership, devices }
@@ -93,16 +116,16 @@ impl<'a> Holders<'a> {
     /// As `new`, but it stops once it has shelters at three sites, which prove all that can be proved. A whole district
     /// may hold the same bundle. Use it only where nothing depends on who else does.
     pub fn sufficient(membership: &'a Membership, devices: impl IntoIterator<Item = DeviceId>) -> Self {
-        let (mut taken, mut sites) = (Vec::new(), Vec::with_capacity(COPIES));
-        for device in devices {
+        let devices = devices.into_iter();
+        let (mut taken, mut sites) = (Vec::with_capacity(devices.size_hint().1.unwrap_or(0)), FewSites::default());
+        for device in devices.filter_map(|device| living(membership, device)) {
             taken.push(device);
-            let shelter = membership.get(device).filter(|_| !membership.is_lost(device));
-            sites.extend(shelter.and_then(|it| membership.lasting_site(it)).filter(|site| !sites.contains(site)));
-            if sites.len() == COPIES {
+            sites.add(membership.lasting_site(device));
+            if sites.count == COPIES {
                 break;
             }
         }
-        Self::new(membership, taken)
+        Self::of_living(membership, taken)
     }
 
     pub fn count(&self) -> usize {
@@ -112,7 +135,9 @@ impl<'a> Holders<'a> {
     /// The sites at which a shelter holds it.
     pub fn sites(&self) -> BTreeSet<Site> {
         let shelters = self.devices.iter().take_while(|device| device.role == Role::Shelter);
-        shelters.filter_map(|device| self.membership.lasting_site(device)).collect()
+        let mut sites = BTreeSet::new();
+        sites.extend(shelters.filter_map(|device| self.membership.lasting_site(device)));
+        sites
     }
 
     /// Whether a shelter or a vehicle has it.
@@ -130,7 +155,11 @@ impl<'a> Holders<'a> {
 
     /// Whether it has reached as many sites as it is meant to.
     pub fn is_spread(&self) -> bool {
-        self.has_shelter() && self.sites().len() >= COPIES.min(self.membership.shelter_sites().len())
+        let (mut sites, needed) = (FewSites::default(), COPIES.min(self.membership.shelter_sites().len()));
+        self.devices.iter().take_while(|device| device.role == Role::Shelter).any(|device| {
+            sites.add(self.membership.lasting_site(device));
+            sites.count >= needed
+        })
     }
 
     /// Whether it has further to go, and only shelters have it. If they are gone, nobody will take it on.

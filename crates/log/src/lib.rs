@@ -177,6 +177,8 @@ pub struct Log {
     /// The cores' last positions, by the district that keeps their segments.
     core_homes: BTreeMap<DistrictId, BTreeSet<Position>>,
     loose: BTreeMap<UpdateId, Position>,
+    /// The items that are not sealed.
+    unsealed: BTreeMap<Offset, Span>,
     /// What has been let go, or skipped.
     floor: Base,
     vector: VersionVector,
@@ -257,6 +259,7 @@ impl Log {
         let is_the_hubs = heads.iter().any(|(writer, _)| writer.device == stream.0.device);
         self.written.insert(stream, next_date(self.last_written(stream), item.written, is_the_hubs));
         if item.is_core() { &mut self.cores } else { &mut self.by_end }.insert(Position { stream, n: last }, offset);
+        self.unsealed.extend((!item.sealed).then_some((offset, item.span)));
         self.items.insert(offset, item);
         self.next = self.next.max(offset + 1);
         self.version += 1;
@@ -268,6 +271,7 @@ impl Log {
             if item.is_core() { &mut self.cores } else { &mut self.by_end }.remove(&item.span.end());
             self.core_homes.values_mut().filter(|_| item.is_core()).for_each(|ends| _ = ends.remove(&item.span.end()));
         }
+        self.unsealed.remove(&offset);
         self.touched.get_mut().remove(&offset);
     }
 
@@ -347,7 +351,7 @@ impl Log {
     }
 
     pub fn loose_spans(&self) -> impl Iterator<Item = Span> + '_ {
-        self.items.values().filter(|item| !item.sealed).map(|item| item.span)
+        self.unsealed.values().copied()
     }
 
     /// Adds a verified segment that the vector admits. Returns the updates that are certainly new, in order.
@@ -486,6 +490,7 @@ impl Log {
             disk.delete(Table::Items, &key);
             disk.delete(Table::Loose, &key);
             self.items.remove(offset);
+            self.unsealed.remove(offset);
             self.by_end.remove(&entry.position);
             if self.loose_position(entry.write.update.id) == Some(entry.position) {
                 self.loose.remove(&entry.write.update.id);

@@ -26,11 +26,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::anchor::Anchor;
 use crate::backing::{Backing, Backings, can_back};
-use crate::holdings::{BodyRange, Census, Holdings};
+use crate::holdings::{BodyRange, Holdings};
 use crate::notices::attestation::Attestation;
 use crate::notices::audience::{AskTerms, Audience, Audiences};
 use crate::notices::fork_proof::ForkProof;
 use crate::notices::positions::Positions;
+use crate::pledgers::Pledgers;
 use crate::volume::Volume;
 
 const NOTICE: &str = "notice";
@@ -304,7 +305,7 @@ pub struct GossipState {
     notices: BTreeMap<NoticeKey, Arc<Notice>>,
     volumes: BTreeMap<DeviceId, BTreeMap<Volume, Holdings>>,
     /// Each device's volumes together.
-    holdings: BTreeMap<DeviceId, Holdings>,
+    pledgers: Pledgers,
     backings: Backings,
     /// Volumes that this device has no use for, so that peers do not send them again.
     forgotten: Versions,
@@ -515,7 +516,7 @@ impl GossipState {
         let signatures: Vec<_> = pins.iter().map(|pin| &self.notices[pin].signature).collect();
         let whole = Holdings::union(&parts, &self.checks, &encode(&signatures));
         let holds_less = old.beyond(&whole).next().is_some();
-        self.holdings.insert(author, whole);
+        self.pledgers.replace(author, whole);
         holds_less
     }
 
@@ -586,26 +587,21 @@ impl GossipState {
     }
 
     pub fn holdings(&self) -> &BTreeMap<DeviceId, Holdings> {
-        &self.holdings
+        self.pledgers.receipts()
     }
 
     pub fn holders(&self, body_range: BodyRange) -> impl Iterator<Item = DeviceId> + '_ {
-        self.holdings.iter().filter(move |(_, holdings)| holdings.covers(body_range)).map(|(&holder, _)| holder)
-    }
-
-    /// For asking the same about many lots.
-    pub fn census(&self) -> Census<'_> {
-        Census::new(&self.holdings)
+        self.pledgers.of(body_range).into_iter()
     }
 
     /// A device that has only been heard of in a greeting may not count yet, so nothing may be evicted on this alone.
     pub fn backing<'a>(&'a self, membership: &'a Membership) -> impl FnMut(BodyRange) -> Backing {
-        self.backings.reader(membership, &self.holdings)
+        self.backings.reader(membership, &self.pledgers)
     }
 
     /// Whether any device but that one has pledged the position, in either lane.
     pub fn speaks_of(&self, position: Position, but: DeviceId) -> bool {
-        self.holdings.iter().any(|(&holder, holdings)| {
+        self.holdings().iter().any(|(&holder, holdings)| {
             holder != but && BodyRange::both(position).into_iter().any(|body_range| holdings.covers(body_range))
         })
     }

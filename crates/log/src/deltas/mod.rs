@@ -145,7 +145,7 @@ impl KeptModels {
 
 impl Deltas {
     pub fn new(model_bytes: usize, KeptModels { sent, received }: KeptModels) -> Self {
-        let sending = Sending { primer: None, course: sent };
+        let sending = Sending { course: sent, ..Sending::default() };
         let receiving = Receiving { primer: None, course: received.filter(|it| it.model_bytes <= model_bytes) };
         let (sending, receiving) = (Arc::new(Mutex::new(sending)), Arc::new(Mutex::new(receiving)));
         Self { model_bytes, agreed_bytes: None, carried: 0, coded_here: 0, sending, receiving }

@@ -13,12 +13,33 @@ use super::{Coded, Delta, Fingerprint, Lesson, MAX_LESSONS, Mark, Outcome, Start
 /// The latest deltas are kept up to this size, in case they were on the air when the link was cut. Sending more of them again
 /// would cost about as much as the model saves.
 const RECENT_BYTES: usize = 24 << 10;
+/// Well over the segments that can be on their way across a simulated link.
+const OUTCOME_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Sending {
     /// The last segment that went in its stored form and from its first byte.
     pub primer: Option<Vec<u8>>,
     pub course: Option<Course>,
+    pub outcomes: Outcomes,
+}
+
+/// The latest deltas' outcomes, which a simulated receiver finds for as long as they are held here. They outlive a model that
+/// has filled up, since a receiver that misses one outcome must decode every delta since the primer.
+#[derive(Default)]
+pub(super) struct Outcomes {
+    latest: VecDeque<(usize, Arc<Option<Outcome>>)>,
+    bytes: usize,
+}
+
+impl Outcomes {
+    fn share(&mut self, checks: &Checks, fingerprint: Fingerprint, outcome: Outcome) {
+        while self.bytes > OUTCOME_BYTES {
+            self.bytes -= self.latest.pop_front().map_or(self.bytes, |(bytes, _)| bytes);
+        }
+        self.bytes += outcome.stored.len();
+        self.latest.push_back((outcome.stored.len(), fingerprint.share(checks, Some(outcome))));
+    }
 }
 
 /// A model, from its primer on.
@@ -34,8 +55,6 @@ pub(super) struct Course {
 struct Recent {
     follows: Mark,
     lesson: Lesson,
-    /// A simulated receiver finds it for as long as it is held here.
-    _outcome: Option<Arc<Option<Outcome>>>,
 }
 
 impl Course {
@@ -84,8 +103,10 @@ impl Sending {
 
         let (follows, bytes) = (course.fingerprint.mark(), course.model.bytes());
         course.fingerprint = course.fingerprint.after(&lesson);
-        let share = || course.fingerprint.share(checks, Some(Outcome { stored: stored.to_vec(), model_bytes: bytes }));
-        course.remember(Recent { follows, lesson, _outcome: checks.is_shared().then(share) });
+        if checks.is_shared() {
+            self.outcomes.share(checks, course.fingerprint, Outcome { stored: stored.to_vec(), model_bytes: bytes });
+        }
+        course.remember(Recent { follows, lesson });
         self.course = (bytes <= model_bytes).then_some(course);
         Some(delta)
     }

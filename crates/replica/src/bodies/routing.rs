@@ -317,6 +317,8 @@ impl Replica {
                 peer.bond != Bond::Camp || self.links.upstream == Some(id) || peer.reach.iter().nth(1).is_some();
             self.districts.is_adrift(manifest, self.cx.now) && travels
         };
+        let is_walker = self.hub.is_walker(id);
+        let may_want = |manifest: &Manifest| !only_reads || (is_walker && is_adrift(manifest));
         let is_open = |body_range: BodyRange, manifest: &Manifest| {
             let is_its_business = || {
                 manifest.provenance == Provenance::Native
@@ -328,8 +330,7 @@ impl Replica {
             let goes_abroad = || self.districts.exports(manifest, self.cx.now) || lacks_copies();
             // A phone whose log is stuck may be the only way on, and can carry the bundle and its segment in memory.
             let can_take = || has_summaries(body_range.span) || (peer.role == Role::Handheld && is_adrift(manifest));
-            (!only_reads || (self.hub.is_walker(id) && is_adrift(manifest)))
-                && (!only_native || is_its_business() || is_adrift(manifest))
+            (!only_native || is_its_business() || is_adrift(manifest))
                 && (is_local(body_range.span) || (goes_abroad() && can_take()))
                 && !self.exchanges.has_offered(id, Load::Bundle(body_range))
         };
@@ -350,7 +351,6 @@ impl Replica {
             peer_is_keeper: takes_bundles,
             prospects: OnceCell::new(),
         };
-        let mut census = self.gossip.census();
         let unattended = unattended_site(&self.me, &self.links, &self.membership);
         let relation = Relation {
             duty: self.duty,
@@ -359,24 +359,26 @@ impl Replica {
             is_carrier: self.hub.is_carrier(id),
             departures: self.hub.departures(),
         };
-        for (body_range, manifest) in
-            queue.take_outdated(&self.body_store, relation).filter(|&(body_range, it)| is_open(body_range, it))
-        {
+        for (body_range, manifest) in queue.take_outdated(&self.body_store, relation).filter(|(_, it)| may_want(it)) {
             let known_lasting = body_range.lane == Lane::Remains || (manifest.is_lasting && !firms_up);
             let spreads = manifest.spreads(body_range)
                 && (peer.role != Role::Handheld || is_due_at(self.cx.now, &bridged, body_range, manifest));
             let spreads = wants_everything || (spreads && self.districts.spreads_to(peer, manifest));
-            if (known_lasting && !spreads) || theirs.is_some_and(|theirs| theirs.covers(body_range)) {
+            // The cheapest tests come first, since most of a backlog fails one of them.
+            if (known_lasting && !spreads)
+                || theirs.is_some_and(|theirs| theirs.covers(body_range))
+                || !is_open(body_range, manifest)
+            {
                 continue;
             }
             let case = (!known_lasting).then(|| {
-                case(self.cx.now, self.me.device, &self.membership, body_range, manifest, census.holders(body_range))
+                case(self.cx.now, self.me.device, &self.membership, body_range, manifest, self.gossip.holders(body_range))
             });
             let case = case.map(|found| {
                 if !is_orphaned(&found.holders, unattended) {
                     return found;
                 }
-                let carriers = census.holders(body_range).filter(|&holder| may_carry(&self.membership, holder));
+                let carriers = self.gossip.holders(body_range).filter(|&holder| may_carry(&self.membership, holder));
                 self::case(self.cx.now, self.me.device, &self.membership, body_range, manifest, carriers)
             });
             // Where few camps have a shelter, a camp's second laptop makes up the three.
@@ -593,10 +595,9 @@ impl Replica {
             }
             _ => {
                 let unattended = unattended_site(&self.me, &self.links, &self.membership);
-                let (hub, mut census) =
-                    (self.links.upstream.and_then(|hub| self.links.peer(hub)), self.gossip.census());
+                let hub = self.links.upstream.and_then(|hub| self.links.peer(hub));
                 let is_left = |(&body_range, manifest): (&BodyRange, &Manifest)| {
-                    let holders = Holders::sufficient(&self.membership, census.holders(body_range));
+                    let holders = Holders::sufficient(&self.membership, self.gossip.holders(body_range));
                     let has_waited =
                         |carriers: usize| self.cx.now - manifest.moved >= Millis(LEFT_AFTER.0 * (1 + carriers as u64));
                     if holders.sites().is_empty() || is_orphaned(&holders, unattended) {
@@ -605,7 +606,7 @@ impl Replica {
                     }
                     // The shelters and vehicles that pledged it may be gone, with nobody knowing.
                     let is_at_hub =
-                        hub.is_some_and(|hub| census.holders(body_range).any(|holder| holder == hub.device));
+                        hub.is_some_and(|hub| self.gossip.holders(body_range).any(|holder| holder == hub.device));
                     body_range.lane != Lane::Remains && !holders.is_spread() && !is_at_hub && has_waited(0)
                 };
                 self.could_stop_a_gap()

@@ -97,12 +97,12 @@ pub(super) fn unsettled(
     body_store: &BodyStore,
     now: Millis,
 ) -> Vec<BodyRange> {
-    let (mut census, mut body_ranges) = (gossip.census(), Vec::new());
+    let mut body_ranges = Vec::new();
     for (&body_range, manifest) in
         body_store.bundles.iter().filter(|(body_range, it)| !it.is_lasting && body_range.lane != Lane::Remains)
     {
         if districts.exports(manifest, now)
-            && Holders::sufficient(membership, census.holders(body_range)).standing() < Standing::Settled
+            && Holders::sufficient(membership, gossip.holders(body_range)).standing() < Standing::Settled
         {
             body_ranges.push(body_range);
         }

@@ -222,7 +222,8 @@ impl Hub {
         }
         let is_due = |told| told == Standing::Saved || membership.is_divided();
         let unmarked = self.ledger.awaited.iter().filter(|(_, (_, told))| is_due(*told));
-        let unmarked: BTreeMap<_, _> =
+        // The log may have a hundred thousand repeats to look up here.
+        let unmarked: foldhash::HashMap<_, _> =
             unmarked.map(|(&(lane, _, writer), &(id, told))| (id, (lane, writer, told))).collect();
         let is_other = |&(position, id): &(Position, _)| {
             unmarked.contains_key(&id) && !log.has_core_at(position) && !log.cuts().is_of_editions(position.stream)

@@ -49,7 +49,7 @@ fn spare_bundles(device: &Replica, low: bool) -> impl FnMut(BodyRange, u32) -> O
     let keeps_all = role == Role::Shelter || (!low && device.room == Room::Ample && is_bar_lowered(membership));
     let must_be_spread = !low || role.is_vehicle();
     let enough = if must_be_spread { Backing::Spread } else { Backing::Firm };
-    let (mut census, mut backing) = (None, gossip.backing(membership));
+    let mut backing = gossip.backing(membership);
     move |body_range, bytes| {
         let is_useful = || match role.is_vehicle() {
             true => spreads(body_range, bytes),
@@ -58,8 +58,7 @@ fn spare_bundles(device: &Replica, low: bool) -> impl FnMut(BodyRange, u32) -> O
         if keeps_all || (!low && is_useful()) || backing(body_range) < enough {
             return None;
         }
-        let census = census.get_or_insert_with(|| gossip.census());
-        let holders = Holders::sufficient(membership, census.holders(body_range));
+        let holders = Holders::sufficient(membership, gossip.holders(body_range));
         permit(body_range, Grounds::Pledged(role, &holders)).filter(|_| holders.is_spread() || !must_be_spread)
     }
 }

@@ -1,0 +1,147 @@
+//! An inverted index of receipts, from a range of positions to the devices that have pledged it.
+//!
+//! Routing, eviction and exports each ask who holds every bundle in a backlog, and a district has dozens of receipts to search.
+//! So each lane of a stream is indexed at the first question, and again only after a receipt has changed in that lane.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use floodline_context::version::Stream;
+use floodline_record::DeviceId;
+
+use crate::holdings::{BodyRange, Holdings, Lane};
+
+const WORD_BITS: usize = u64::BITS as usize;
+
+/// One lane of one stream, cut into pieces wherever some device's run begins or ends.
+struct Table {
+    /// The devices that hold any of the lane, in order.
+    devices: Vec<DeviceId>,
+    /// The first position of each piece. The first piece starts at zero.
+    starts: Vec<u32>,
+    /// For each piece, a bit for each device.
+    bits: Vec<u64>,
+}
+
+impl Table {
+    /// Nothing if no device holds any of the lane.
+    fn of(receipts: &BTreeMap<DeviceId, Holdings>, stream: Stream, lane: Lane) -> Option<Self> {
+        let (mut devices, mut edges) = (Vec::new(), Vec::new());
+        for (&device, holdings) in receipts {
+            let (bit, earlier_edges) = (devices.len(), edges.len());
+            for span in holdings.spans_in(stream, lane) {
+                edges.push((span.first, bit));
+                edges.extend(span.last.checked_add(1).map(|end| (end, bit)));
+            }
+            devices.extend((edges.len() > earlier_edges).then_some(device));
+        }
+        edges.sort_by_key(|&(n, _)| n);
+        let words = devices.len().div_ceil(WORD_BITS);
+        let (mut starts, mut bits) = (vec![0], vec![0; words]);
+        for (n, bit) in edges {
+            if starts.last() != Some(&n) {
+                starts.push(n);
+                bits.extend_from_within(bits.len() - words..);
+            }
+            bits[(starts.len() - 1) * words + bit / WORD_BITS] ^= 1 << (bit % WORD_BITS);
+        }
+        starts.shrink_to_fit();
+        bits.shrink_to_fit();
+        (words > 0).then_some(Self { devices, starts, bits })
+    }
+
+    fn holders(&self, first: u32, last: u32) -> Vec<DeviceId> {
+        let from = self.starts.partition_point(|&start| start <= first) - 1;
+        let to = from + 1 + self.starts[from + 1..].iter().take_while(|&&start| start <= last).count();
+        let (words, mut holders) = (self.devices.len().div_ceil(WORD_BITS), Vec::new());
+        for (word, devices) in self.devices.chunks(WORD_BITS).enumerate() {
+            let mut whole = (from..to).fold(u64::MAX, |whole, piece| whole & self.bits[piece * words + word]);
+            holders.reserve(whole.count_ones() as usize);
+            while whole != 0 {
+                holders.push(devices[whole.trailing_zeros() as usize]);
+                whole &= whole - 1;
+            }
+        }
+        holders
+    }
+}
+
+/// Each device's receipt for all that it holds.
+#[derive(Default)]
+pub struct Pledgers {
+    receipts: BTreeMap<DeviceId, Holdings>,
+    tables: RefCell<BTreeMap<(Stream, Lane), Table>>,
+}
+
+impl Pledgers {
+    pub fn receipts(&self) -> &BTreeMap<DeviceId, Holdings> {
+        &self.receipts
+    }
+
+    pub fn replace(&mut self, device: DeviceId, after: Holdings) {
+        let before = self.receipts.insert(device, after.clone()).unwrap_or_default();
+        let tables = self.tables.get_mut();
+        if !tables.is_empty() {
+            for BodyRange { lane, span } in after.beyond(&before).chain(before.beyond(&after)) {
+                tables.remove(&(span.stream, lane));
+            }
+        }
+    }
+
+    /// The devices that hold the whole range, in order.
+    pub fn of(&self, BodyRange { lane, span }: BodyRange) -> Vec<DeviceId> {
+        let mut tables = self.tables.borrow_mut();
+        if let Some(table) = tables.get(&(span.stream, lane)) {
+            return table.holders(span.first, span.last);
+        }
+        // A peer can ask about any stream, so one that nobody holds takes no memory.
+        let Some(table) = Table::of(&self.receipts, span.stream, lane) else { return Vec::new() };
+        tables.entry((span.stream, lane)).or_insert(table).holders(span.first, span.last)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_context::version::Span;
+    use floodline_record::Writer;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn body_range(hub: u32, lane: Lane, first: u32, last: u32) -> BodyRange {
+        let stream = Stream(Writer { device: DeviceId(hub), incarnation: 0 });
+        BodyRange { lane, span: Span { stream, first, last } }
+    }
+
+    #[test]
+    fn it_agrees_with_the_receipts_as_they_grow_and_shrink() {
+        let (mut rng, mut pledgers) = (rand_chacha::ChaCha8Rng::seed_from_u64(1), Pledgers::default());
+        let draw = |rng: &mut rand_chacha::ChaCha8Rng| {
+            let first = rng.gen_range(0..40);
+            let last = if rng.gen_ratio(1, 20) { u32::MAX } else { first + rng.gen_range(0..6) };
+            body_range(rng.gen_range(0..3), Lane::ALL[rng.gen_range(0..3)], first, last)
+        };
+        for _ in 0..1500 {
+            let device = DeviceId(rng.gen_range(0..150));
+            let mut runs = Vec::from_iter(pledgers.receipts().get(&device).into_iter().flat_map(Holdings::body_ranges));
+            runs.retain(|_| rng.gen_ratio(19, 20));
+            runs.extend((0..rng.gen_range(0..6)).map(|_| draw(&mut rng)));
+            pledgers.replace(device, Holdings::from_iter(runs));
+            for asked in [(); 8].map(|()| draw(&mut rng)) {
+                let covering = pledgers.receipts().iter().filter(|(_, holdings)| holdings.covers(asked));
+                assert_eq!(pledgers.of(asked), Vec::from_iter(covering.map(|(&device, _)| device)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_receipt_costs_only_the_lanes_that_it_changes_and_an_unknown_stream_costs_no_memory() {
+        let held = |more: u32| Holdings::from_iter((0..100).map(|hub| body_range(hub, Lane::Edits, 1, more.max(hub) + 1)));
+        let mut pledgers = Pledgers::default();
+        pledgers.replace(DeviceId(1), held(0));
+        (0..1000).for_each(|hub| _ = pledgers.of(body_range(hub, Lane::Edits, 1, 1)));
+        assert_eq!(pledgers.tables.borrow().len(), 100);
+        pledgers.replace(DeviceId(1), held(2));
+        assert_eq!(pledgers.tables.borrow().len(), 98);
+    }
+}
