@@ -264,9 +264,9 @@ impl BodyStore {
     ) -> Result<Vec<(u32, UpdateId, Body)>, Fault> {
         let bundle = decode::<Bundle>(bytes).filter(|bundle| bundle.body_range == body_range).ok_or(Fault::Garbled)?;
         let mut announced = Vec::new();
-        let known = log.visit_stubs(disk, body_range.span, |n, stub| {
+        let known = log.visit_bodies(disk, body_range.span, |n, stub, digest| {
             let is_in_lane = (stub.lane == Lane::Creates) == (body_range.lane == Lane::Creates);
-            announced.extend(stub.body.filter(|_| is_in_lane).map(|digest| (n, stub.id, digest)));
+            announced.extend(is_in_lane.then_some((n, stub.id, digest)));
         });
         // The sweep of a new erasure may have yet to read these summaries.
         if !membership.erasures.condemned.progress().2 {

@@ -12,7 +12,8 @@ use floodline_record::{Digest, Update, UpdateId};
 use super::{Log, Offset};
 use crate::Lane;
 
-/// One stub is kept for this many bytes of disk, which is 400 KB of memory on a handheld.
+/// One stub is kept for this many bytes of disk, which is 400 KB of memory on a handheld. Older segments' bodies take
+/// over half as much again.
 const DISK_BYTES_A_STUB: u64 = 4096;
 /// About the summaries of a full pass, in 15 MB.
 const MAX_STUBS: u64 = 1 << 19;
@@ -30,24 +31,53 @@ impl From<&Update> for Stub {
     }
 }
 
+/// Lists by their segments' offsets, of which the oldest make way.
+struct Shelf<T> {
+    lists: BTreeMap<Offset, Box<[T]>>,
+    oldest_first: VecDeque<Offset>,
+    /// The lists' entries, and one more for each list.
+    count: usize,
+}
+
+impl<T> Default for Shelf<T> {
+    fn default() -> Self {
+        Self { lists: BTreeMap::new(), oldest_first: VecDeque::new(), count: 0 }
+    }
+}
+
+impl<T> Shelf<T> {
+    /// Each list that has to go, so that the count stays within `most`, is given to `displaced`.
+    fn keep(&mut self, offset: Offset, list: Box<[T]>, most: u64, mut displaced: impl FnMut(Offset, &[T])) {
+        self.count += 1 + list.len();
+        while self.count as u64 > most
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            if let Some(list) = self.lists.remove(&oldest) {
+                self.count -= 1 + list.len();
+                displaced(oldest, &list);
+            }
+        }
+        self.count -= self.lists.insert(offset, list).map_or(0, |replaced| 1 + replaced.len());
+        self.oldest_first.push_back(offset);
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Outlines {
-    stubs: BTreeMap<Offset, Box<[Stub]>>,
-    oldest_first: VecDeque<Offset>,
-    count: usize,
+    whole: Shelf<Stub>,
+    /// Of older segments, only the updates that have bodies, each with its index. A pass brings its bundles after all of its
+    /// segments, and about one update in eight has a body.
+    bodies: Shelf<(u32, Stub)>,
 }
 
 impl Outlines {
     /// Older outlines make way for this one, if a device with a disk of that `capacity` has no room for them all.
     pub fn keep(&mut self, offset: Offset, stubs: Box<[Stub]>, capacity: u64) {
-        self.count += stubs.len();
-        while self.count as u64 > (capacity / DISK_BYTES_A_STUB).min(MAX_STUBS)
-            && let Some(oldest) = self.oldest_first.pop_front()
-        {
-            self.count -= self.stubs.remove(&oldest).map_or(0, |stubs| stubs.len());
-        }
-        self.count -= self.stubs.insert(offset, stubs).map_or(0, |replaced| replaced.len());
-        self.oldest_first.push_back(offset);
+        let most = (capacity / DISK_BYTES_A_STUB).min(MAX_STUBS);
+        self.whole.keep(offset, stubs, most, |older, stubs| {
+            let bodies = (0..).zip(stubs.iter().copied()).filter(|(_, stub)| stub.body.is_some());
+            self.bodies.keep(older, bodies.collect(), most / 2, |_, _| {});
+        });
     }
 }
 
@@ -60,14 +90,36 @@ impl Log {
                 return false;
             };
             let open = || Some(self.contents(disk, offset)?.entries().map(|(_, update)| update.into()).collect());
-            let opened: Option<Box<[Stub]>> = if outlines.stubs.contains_key(&offset) { None } else { open() };
-            let Some(stubs) = opened.as_ref().or(outlines.stubs.get(&offset)) else { return false };
+            let opened: Option<Box<[Stub]>> = if outlines.whole.lists.contains_key(&offset) { None } else { open() };
+            let Some(stubs) = opened.as_ref().or(outlines.whole.lists.get(&offset)) else { return false };
             for (n, &stub) in (next..=span.last).zip(stubs.iter().skip((next - held.first) as usize)) {
                 visit(n, stub);
             }
             // A loose entry's offset passes to the segment that it is sealed into.
             if let Some(stubs) = opened.filter(|_| self.items[&offset].sealed) {
                 outlines.keep(offset, stubs, disk.capacity());
+            }
+            next = held.last + 1;
+        }
+        true
+    }
+
+    /// As [`Self::visit_stubs`], for only the updates that have bodies.
+    pub fn visit_bodies(&self, disk: &dyn Disk, span: Span, mut visit: impl FnMut(u32, Stub, Digest)) -> bool {
+        let mut visit = |n, stub: Stub| stub.body.into_iter().for_each(|digest| visit(n, stub, digest));
+        let mut next = span.first;
+        while next <= span.last {
+            let Some((offset, held)) = self.overlapping(Span { first: next, last: next, ..span }).next() else {
+                return false;
+            };
+            let part = Span { first: next, last: span.last.min(held.last), ..span };
+            let is_listed = self.outlines.borrow().bodies.lists.get(&offset).is_some_and(|bodies| {
+                let bodies = bodies.iter().map(|&(index, stub)| (held.first + index, stub));
+                bodies.filter(|(n, _)| (part.first..=part.last).contains(n)).for_each(|(n, stub)| visit(n, stub));
+                true
+            });
+            if !is_listed && !self.visit_stubs(disk, part, &mut visit) {
+                return false;
             }
             next = held.last + 1;
         }
@@ -93,10 +145,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_oldest_outlines_make_way() {
+    fn the_oldest_outlines_make_way_and_their_bodies_stay_longer() {
         let (mut outlines, stub) =
             (Outlines::default(), Stub { id: UpdateId::default(), lane: Lane::Edits, body: None });
-        (0..5).for_each(|offset| outlines.keep(offset, [stub; 4].into(), 10 * DISK_BYTES_A_STUB));
-        assert_eq!(Vec::from_iter(outlines.stubs.into_keys()), [3, 4]);
+        let stubs = [stub, stub, Stub { body: Some(Digest::OMITTED), ..stub }, stub];
+        (0..5).for_each(|offset| outlines.keep(offset, stubs.into(), 10 * DISK_BYTES_A_STUB));
+        assert_eq!(Vec::from_iter(outlines.whole.lists.into_keys()), [3, 4]);
+        let bodies = outlines.bodies.lists.iter().flat_map(|(&offset, list)| list.iter().map(move |it| (offset, it.0)));
+        assert_eq!(Vec::from_iter(bodies), [(1, 2), (2, 2)]);
     }
 }
