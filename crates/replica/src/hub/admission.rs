@@ -12,6 +12,7 @@ use crate::hub::Hub;
 use crate::link::{Links, PONG_WITHIN};
 use crate::sync::Exchanges;
 use crate::timers::Timer;
+use crate::version::{Position, Span};
 use crate::{LinkId, Millis};
 
 /// Enough to keep a fast radio busy through the round trips of each exchange, and a fraction of a second of a slow one.
@@ -70,11 +71,16 @@ impl Hub {
         Millis(HANDOVER_PER_MEMBER.0 * self.members.len().saturating_sub(MAX_ADMITTED) as u64).min(Millis::minutes(1))
     }
 
-    /// How long this device may wait before it publishes a receipt for a bundle from that peer. A member's writer is sent
-    /// its own evidence at once, and a contact begins with a new receipt.
-    pub(crate) fn receipt_delay(&self, exchanges: &Exchanges, from: LinkId) -> Millis {
+    /// This device has stored a bundle from that peer. Returns how long it may put off publishing its receipt. A contact
+    /// begins with a new receipt, and the bundle's writers are sent their evidence at once, since this copy may be the
+    /// one that they were waiting for.
+    pub(crate) fn put_off_receipt(&mut self, exchanges: &Exchanges, from: LinkId, span: Span) -> Millis {
         let may_wait = self.has_member(from) && !self.is_walker(from);
-        Millis(if may_wait { RECEIPT_DELAY_PER_LOG.0 * exchanges.len().saturating_sub(MAX_ADMITTED) as u64 } else { 0 })
+        let logs = if may_wait { exchanges.len().saturating_sub(MAX_ADMITTED) } else { 0 };
+        if logs > 0 {
+            self.ledger.review_from(Position { stream: span.stream, n: span.first });
+        }
+        Millis(RECEIPT_DELAY_PER_LOG.0 * logs as u64)
     }
 
     /// Ends the turns that are over, and begins the next ones.

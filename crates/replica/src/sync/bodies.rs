@@ -906,7 +906,7 @@ impl Replica {
             }
             // A writer may be waiting for this receipt, and the carrier may leave at any moment.
             let delay = if offer.urgency == Urgency::Custody { Millis(0) } else { Millis::seconds(4) };
-            let delay = delay.max(self.hub.receipt_delay(&self.exchanges, id));
+            let delay = delay.max(self.hub.put_off_receipt(&self.exchanges, id, body_range.span));
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now + delay);
             self.send(id, SyncMessage::Got(load));
         }
