@@ -136,7 +136,8 @@ mod tests {
 
     #[test]
     fn a_receipt_costs_only_the_lanes_that_it_changes_and_an_unknown_stream_costs_no_memory() {
-        let held = |more: u32| Holdings::from_iter((0..100).map(|hub| body_range(hub, Lane::Edits, 1, more.max(hub) + 1)));
+        let held =
+            |more: u32| Holdings::from_iter((0..100).map(|hub| body_range(hub, Lane::Edits, 1, more.max(hub) + 1)));
         let mut pledgers = Pledgers::default();
         pledgers.replace(DeviceId(1), held(0));
         (0..1000).for_each(|hub| _ = pledgers.of(body_range(hub, Lane::Edits, 1, 1)));
