@@ -59,3 +59,13 @@ impl Log {
         Some(encode(&Sealed { proof: Proof { before: sealed.proof.before, signature }, runs, packed, form, ..sealed }))
     }
 }
+
+#[cfg(test)]
+mod golden {
+    use super::*;
+
+    #[test]
+    fn an_annex_keeps_its_layout() {
+        floodline_golden::assert_layout::<Annex>("annex");
+    }
+}

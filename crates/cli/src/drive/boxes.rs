@@ -315,6 +315,30 @@ mod tests {
     }
 
     #[test]
+    fn golden_boxes_keep_their_layout_and_still_open() {
+        floodline_golden::assert_layout::<(Vec<Freight>, Option<PackedDesk>, Certificate, Signature)>("drive-box");
+        floodline_golden::assert_layout::<(Sealed, Lock)>("drive-box-wrappers");
+        let names = [1, 2].map(|number| [Kind::Box.name(number), Kind::List.name(number)]).concat();
+        let fill = || {
+            let drive = tempfile::tempdir().unwrap();
+            let mut boxes = Boxes::on(drive.path(), shelter(), true).unwrap();
+            boxes.add(&[piece(7)], None).unwrap();
+            boxes.lock_out_revoked(Readers { keys: Vec::new(), refused: [DeviceId(9)].into() });
+            boxes.add(&[piece(8)], None).unwrap();
+            names.iter().map(|name| std::fs::read(boxes.folder().path.join(name)).unwrap()).collect()
+        };
+        for files in floodline_golden::recorded("drive-files", fill) {
+            let drive = tempfile::tempdir().unwrap();
+            let folder = Boxes::on(drive.path(), shelter(), true).unwrap().folder().path.clone();
+            names.iter().zip(files).for_each(|(name, bytes)| std::fs::write(folder.join(name), bytes).unwrap());
+            // A later release may put files of its own beside them.
+            std::fs::write(folder.join("000002.later"), "floodline later box 1\n").unwrap();
+            assert_eq!(pieces_on(drive.path()), [7, 8]);
+            assert_eq!(Boxes::on(drive.path(), shelter(), false).unwrap().list(2), Some(vec![id_of(&[8])]));
+        }
+    }
+
+    #[test]
     fn two_fills_at_once_keep_each_others_boxes() {
         let drive = tempfile::tempdir().unwrap();
         let mut fills = [(); 2].map(|()| Boxes::on(drive.path(), shelter(), true).unwrap());

@@ -220,3 +220,20 @@ fn a_model_starts_afresh_if_either_end_has_lost_it_or_it_was_not_worth_keeping()
         assert_eq!([2, 0].map(|index| link.carry(&segments[index], false).is_some()), [false, true]);
     }
 }
+
+#[test]
+fn golden_deltas_keep_their_layout_and_are_still_restored() {
+    floodline_golden::assert_layout::<Delta>("delta");
+    floodline_golden::assert_layout::<model::Abridged>("delta-abridged");
+    let segments = segments();
+    let send = || {
+        let mut link = primed(Checks::default(), &segments[0]);
+        vec![link.delta_of(&segments[1]), link.delta_of(&segments[2])]
+    };
+    for deltas in floodline_golden::recorded("deltas", send) {
+        let link = primed(Checks::default(), &segments[0]);
+        for ((span, stored), delta) in segments[1..].iter().zip(deltas) {
+            assert_eq!(link.restore(*span, &delta).as_ref(), Some(stored));
+        }
+    }
+}

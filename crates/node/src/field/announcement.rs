@@ -162,3 +162,20 @@ mod tests {
         assert_eq!(ours.open(b"Fl\x09 of some later kind"), Err(Foreign::UnknownVersion(9)));
     }
 }
+
+#[cfg(test)]
+mod golden {
+    use super::*;
+
+    #[test]
+    fn each_kind_of_datagram_is_written_as_it_was() {
+        let seal = Seal::of(&floodline_fleet::Authority::found("valley", Default::default(), [1; 32]).fleet);
+        let announce = |(query, pace)| seal.close(&Announcement { sender: Address(300), query, pace, beacon: vec![7] });
+        let mut datagrams = Vec::from_iter(QUERIES.into_iter().zip(PACES).map(announce));
+        datagrams
+            .extend([seal.close_membership(HubTag(Default::default())), seal.close_destination([10, 0, 0, 7].into())]);
+        for golden in floodline_golden::recorded("datagrams", || datagrams.clone()) {
+            assert_eq!(datagrams, golden);
+        }
+    }
+}

@@ -49,3 +49,15 @@ enum Application {
     New(Volunteer),
     Returning(Box<Certificate>, Signature),
 }
+
+#[cfg(test)]
+mod golden {
+    use super::*;
+
+    #[test]
+    fn the_messages_of_joining_keep_their_layouts() {
+        floodline_golden::assert_layout::<Verdict>("joining-verdict");
+        floodline_golden::assert_layout::<Application>("joining-application");
+        floodline_golden::assert_layout::<(Certificate, floodline_fleet::Fleet)>("joining-papers");
+    }
+}

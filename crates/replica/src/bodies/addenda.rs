@@ -260,3 +260,22 @@ impl Addenda {
         !addenda.is_empty()
     }
 }
+
+#[cfg(test)]
+mod golden {
+    use super::*;
+
+    #[test]
+    fn an_addendum_keeps_its_layout_and_still_verifies() {
+        floodline_golden::assert_layout::<Texts>("addendum-texts");
+        let bed = crate::tests::golden::fleet();
+        let (shelter, address) =
+            (&bed.devices[0], Address { to: DistrictId(1), span: crate::tests::golden::span(&bed) });
+        let packed = deflate(&encode(&Texts::new()));
+        let signature = shelter.enrolment.secret.sign(ADDENDUM, &signed_bytes(address, &packed));
+        let addendum = || Addendum { by: shelter.me.device, signature, packed };
+        for Addendum { by, signature, packed } in floodline_golden::recorded_value("signed-addendum", addendum) {
+            assert_eq!(shelter.membership.verify(by, ADDENDUM, &signed_bytes(address, &packed), &signature), Ok(()));
+        }
+    }
+}

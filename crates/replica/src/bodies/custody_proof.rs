@@ -107,3 +107,21 @@ macro_rules! sender {
     };
 }
 pub(crate) use sender;
+
+#[cfg(test)]
+mod golden {
+    use super::*;
+
+    #[test]
+    fn a_signed_proof_still_verifies() {
+        let bed = crate::tests::golden::fleet();
+        let (signer, id) = (&bed.devices[0], crate::tests::golden::write_id(&bed));
+        let (by, holders) = (signer.me.device, vec![signer.me.device]);
+        let signature = signer.enrolment.secret.sign(CUSTODY, &encode(&(id, &holders)));
+        let answer = || vec![append(b"row".into(), Some(&CustodyProof { by, holders, signature }))];
+        for answer in floodline_golden::recorded("signed-custody-proof", answer).concat() {
+            let (row, proof) = split(&answer).unwrap();
+            assert!(row == b"row" && proof.unwrap().is_genuine(&signer.membership, id));
+        }
+    }
+}

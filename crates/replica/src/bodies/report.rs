@@ -156,3 +156,22 @@ impl Report {
         decode(&inflate(&signed.packed, (MAX_BYTES + USUAL_BYTES) as usize).ok()?)
     }
 }
+
+#[cfg(test)]
+mod golden {
+    use super::*;
+
+    #[test]
+    fn a_report_keeps_its_layout_and_still_verifies() {
+        floodline_golden::assert_layout::<Report>("report");
+        let bed = crate::tests::golden::fleet();
+        let (shelter, load) = (&bed.devices[0], Load::Report(bed.devices[2].me.device, 300));
+        let (vector, records, oversized) = Default::default();
+        let report = Report { vector, records, unanswered: vec!["Ana Ruiz".into()], oversized };
+        let sign = || vec![report.sign(load, shelter.me.device, &shelter.enrolment.secret)];
+        for signed in floodline_golden::recorded("signed-report", sign).concat() {
+            assert_eq!(Report::verify(&shelter.membership, load, &signed), Ok(()));
+            assert_eq!(Report::open(&shelter.membership, &signed).unwrap().unanswered, report.unanswered);
+        }
+    }
+}

@@ -98,3 +98,23 @@ impl SignedReports {
         whole
     }
 }
+
+#[cfg(test)]
+mod golden {
+    use super::*;
+
+    #[test]
+    fn a_signed_report_still_verifies() {
+        let bed = crate::tests::golden::fleet();
+        let (truck, mut reports) = (&bed.devices[2], SignedReports::default());
+        reports.sign(
+            &truck.enrolment.secret,
+            truck.me.device,
+            Report { version: 300, content: Content::Trail(Vec::new()) },
+        );
+        let signed = || reports.0[&truck.me.device].clone();
+        for Signed { author, report, signature } in floodline_golden::recorded_value("signed-encounters", signed) {
+            assert_eq!(truck.membership.verify(author, REPORT, &signed_bytes(&report), &signature), Ok(()));
+        }
+    }
+}

@@ -296,6 +296,7 @@ mod tests {
     use floodline_fleet::Role::Shelter;
 
     use super::*;
+    use crate::link::message::{Credential, Fingerprints};
     use crate::testbed::Testbed;
 
     /// Shakes hands between devices of the `own` versions, while the version bytes arrive as `heard`. Returns the version of
@@ -333,6 +334,31 @@ mod tests {
                 let expected = if heard == own { Ok([own[0].min(own[1]); 2]) } else { Err(Fault::Stranger) };
                 assert_eq!(link(&bed, own, heard), expected, "{own:?}, heard as {heard:?}");
             }
+        }
+    }
+
+    /// Any change to the handshake, the framing or the keys changes these bytes.
+    #[test]
+    fn a_link_of_each_version_has_its_golden_bytes() {
+        let bed = crate::tests::golden::fleet();
+        let transcript = |own: Wire| {
+            let mut ends = [0, 1].map(|end| {
+                let device = &bed.devices[end];
+                let fingerprints = Fingerprints { vector: [1; 8], membership: [2; 8], gossip: [3; 8] };
+                let credential = Credential::Founder(device.me.device);
+                let introduction = Introduction { credential, fingerprints, affiliation: None };
+                Channel::new(&device.enrolment, own, &introduction, end == 0, [end as u8; 32])
+            });
+            ends.iter_mut().for_each(|end| end.send(b"hello"));
+            Vec::from_iter([0, 1, 0, 1].map(|from| {
+                let mut bytes = Vec::new();
+                ends[from].transmit(&mut bytes, usize::MAX);
+                ends[1 - from].receive(&bytes).unwrap();
+                bytes
+            }))
+        };
+        for golden in floodline_golden::recorded("handshake", || transcript(Wire::default())) {
+            assert_eq!(transcript(Wire(golden[0][0])), golden);
         }
     }
 

@@ -601,3 +601,13 @@ mod tests {
         assert_eq!(doubt_after(Some(&[[1; 16], last_box, [3; 16]])), None);
     }
 }
+
+#[cfg(test)]
+mod golden {
+    use super::*;
+
+    #[test]
+    fn a_piece_keeps_its_layout() {
+        floodline_golden::assert_layout::<Piece>("drive-piece");
+    }
+}

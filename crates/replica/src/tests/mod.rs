@@ -3,6 +3,7 @@
 mod advice;
 mod coverage;
 mod deltas;
+pub(crate) mod golden;
 mod headlines;
 mod leads;
 mod outlines;

@@ -480,3 +480,14 @@ impl Pushes {
 fn hours_until(then: Millis, now: Millis) -> u8 {
     ((then - now).0 / Millis::hours(1).0).try_into().unwrap_or(u8::MAX)
 }
+
+#[cfg(test)]
+mod golden {
+    use super::*;
+
+    #[test]
+    fn a_pushed_body_keeps_its_layout() {
+        floodline_golden::assert_layout::<Vec<PushedBody>>("pushed-bodies");
+        floodline_golden::assert_layout::<SentBody>("sent-body");
+    }
+}
