@@ -16,8 +16,8 @@ use serde::de::DeserializeOwned;
 
 use self::reader::{Reader, Shape};
 
-/// Enough to reach the rarest variant of a message several times.
-const DRAWS: u64 = 40_000;
+/// Many draws fail, since some types accept only some values.
+const SEEDS: u64 = 4000;
 const ADVICE: &str = "A released wire version must never change: see docs/formats.md";
 
 fn file(version: u8, name: &str) -> PathBuf {
@@ -64,15 +64,23 @@ pub fn recorded_value<T: Serialize + DeserializeOwned>(name: &str, make: impl Fn
 
 /// Values of `T` that between them have every struct in it, and every variant of every enum.
 fn samples<T: Serialize + DeserializeOwned>() -> (Vec<Vec<u8>>, BTreeSet<Shape>) {
-    let (mut samples, mut covered, mut variants) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
-    for seed in 0..DRAWS {
-        let mut drawing = Reader::drawing(seed);
+    let (mut samples, mut covered, mut variants) = (Vec::<Vec<u8>>::new(), BTreeSet::new(), BTreeSet::new());
+    let mut draws = Vec::from_iter((0..SEEDS).rev().map(|seed| (seed, Vec::<Shape>::new())));
+    while let Some((seed, chosen)) = draws.pop() {
+        if chosen.last().is_some_and(|sought| covered.contains(sought)) {
+            continue;
+        }
+        let mut drawing = Reader::drawing(seed, &chosen);
         let value = T::deserialize(&mut drawing);
+        // Chance would seldom reach a deep variant, so the same draw is made again with each that it has passed by.
+        let passed = drawing.variants.difference(&covered).filter(|it| chosen.iter().all(|other| other.0 != it.0));
+        draws.extend(passed.map(|&variant| (seed, [&chosen[..], &[variant]].concat())));
         variants.append(&mut drawing.variants);
-        let Some(value) = value.ok().filter(|_| !drawing.shapes.is_subset(&covered)) else { continue };
+        let is_new = |shapes: &BTreeSet<Shape>| samples.is_empty() || !shapes.is_subset(&covered);
+        let Some(value) = value.ok().filter(|_| is_new(&drawing.shapes)) else { continue };
         // A type may put what was drawn in order, or drop some of it.
         let bytes = encode(&value);
-        if let Some(read) = Reader::read::<T>(&bytes).filter(|read| !read.shapes.is_subset(&covered)) {
+        if let Some(read) = Reader::read::<T>(&bytes).filter(|read| is_new(&read.shapes)) {
             covered.extend(read.shapes);
             // A shorter value is one whose trailing field is absent.
             let prefixes = (0..=bytes.len()).map(|length| bytes[..length].to_vec());
@@ -80,7 +88,7 @@ fn samples<T: Serialize + DeserializeOwned>() -> (Vec<Vec<u8>>, BTreeSet<Shape>)
         }
     }
     let missed = Vec::from_iter(variants.difference(&covered));
-    assert!(missed.is_empty(), "the sampler made no value with {missed:?}");
+    assert!(missed.is_empty() && !samples.is_empty(), "the sampler made no value with {missed:?}");
     (samples, variants)
 }
 

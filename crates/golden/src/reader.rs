@@ -25,6 +25,8 @@ pub struct Reader {
     unread: Vec<u8>,
     /// Every option and collection that it draws has something in it.
     rng: Option<ChaCha8Rng>,
+    /// The variants that it draws whenever it meets their enums.
+    chosen: Vec<Shape>,
     pub text: String,
     pub shapes: BTreeSet<Shape>,
     /// Every variant of every enum that it has met.
@@ -32,8 +34,8 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn drawing(seed: u64) -> Self {
-        Self { rng: Some(ChaCha8Rng::seed_from_u64(seed)), ..Self::default() }
+    pub fn drawing(seed: u64, chosen: &[Shape]) -> Self {
+        Self { rng: Some(ChaCha8Rng::seed_from_u64(seed)), chosen: chosen.to_vec(), ..Self::default() }
     }
 
     /// Nothing unless the bytes are exactly the encoding of a `T`.
@@ -186,7 +188,8 @@ impl<'de> Deserializer<'de> for &mut Reader {
         if self.variants.insert((name, variants[0])) {
             self.variants.extend(variants.iter().map(|&variant| (name, variant)));
         }
-        let index = self.next(|random| random % variants.len() as u32)?;
+        let chosen = variants.iter().position(|&variant| self.chosen.contains(&(name, variant)));
+        let index = self.next(|random| chosen.unwrap_or(random as usize % variants.len()) as u32)?;
         let variant = variants.get(index as usize).ok_or(Error::custom("no such variant"))?;
         self.shapes.insert((name, variant));
         self.text += variant;

@@ -180,9 +180,10 @@ fn a_signed_write_still_verifies_in_each_of_its_forms() {
     let (id, texts) = (update.id, [(update.id, body.clone())]);
     let bundles = || {
         let remains = Bundle::remains(&*bed.devices[0].cx.disk, span(&bed), &texts, &[], id.writer.device, &me.secret);
-        [Bundle::wrap_entries(&[entry(&bed)]).remove(0), remains]
+        vec![encode(&Bundle::wrap_entries(&[entry(&bed)])[0]), encode(&remains)]
     };
-    for bundle in recorded_value("signed-bundles", bundles).into_iter().flatten() {
+    for bundle in recorded("signed-bundles", bundles).concat() {
+        let bundle: Bundle = decode(&bundle).unwrap();
         assert_eq!(bundle.verify(membership, vec![(1, id, body.digest(id))]), Ok(vec![(1, id, body.clone())]));
     }
     let mut record = Record::default();
