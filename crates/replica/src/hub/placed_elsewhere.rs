@@ -81,6 +81,17 @@ impl Hub {
 }
 
 impl Waiting {
+    /// A phone has become a hub, as each does for a while when its camp scatters. What it kept of posted phones' writes
+    /// are strays, except for those that their writers now hand in again.
+    pub(super) fn defer_strays(&mut self, membership: &Membership, me: DeviceId, now: Millis) {
+        let is_posted = |id: UpdateId| membership.camp_of(id.writer.device) != membership.camp_of(me);
+        let kept = self.unplaced().filter(|&(id, wait)| is_posted(id) && !wait.was_deferred);
+        let strays = Vec::from_iter(kept.map(|(id, _)| id));
+        if membership.is_divided() && strays.len() > FEW_WRITES {
+            strays.into_iter().for_each(|id| self.note_stray(id, turn_of(me, now)));
+        }
+    }
+
     /// Until when this device leaves a carried write that it finds shown now.
     pub(super) fn end_of_deferral(&self, me: DeviceId, now: Millis) -> Millis {
         if self.len() > FEW_WRITES { turn_of(me, now) } else { now + SEGMENT_COMES_WITHIN }
@@ -157,6 +168,7 @@ mod tests {
 
     use super::*;
     use crate::link::LOCAL;
+    use crate::link::message::SyncMessage;
     use crate::log::Handed;
     use crate::testbed::{Testbed, noise};
 
@@ -174,9 +186,13 @@ mod tests {
         let writes = Vec::from_iter((0..count).map(|age| bed.create(WRITER, json!({"age": age}))));
         let writer = bed.devices.pop().unwrap();
         let writes = Vec::from_iter(writes.iter().map(|&id| writer.outbox.handed(&*writer.cx.disk, id).unwrap()));
-        writes.iter().for_each(|handed| bed.devices[PHONE].take_waiting(LOCAL, handed.clone()).unwrap());
         bed.gather();
-        bed.wait(Millis::minutes(3));
+        bed.wait(Millis::minutes(1));
+        let phone = &mut bed.devices[PHONE];
+        writes.iter().for_each(|handed| phone.waiting.put(&mut *phone.cx.disk, handed.clone(), None));
+        let listed = SyncMessage::Keeping(phone.waiting.unplaced_ids().collect());
+        phone.send(phone.links.upstream.unwrap(), listed);
+        bed.wait(Millis::seconds(20));
         (bed, writes)
     }
 
@@ -198,6 +214,17 @@ mod tests {
         assert_eq!(count_placed(&bed), 0);
         bed.skip(LONG_DEFERRAL.1 - LONG_DEFERRAL.0 + DEFERRALS_END_EVERY + Millis::hours(2));
         assert_eq!(count_placed(&bed), writes.len());
+    }
+
+    #[test]
+    fn a_phone_that_becomes_its_own_hub_leaves_the_strays_that_it_kept() {
+        let (mut bed, writes) = joined_by_a_holder_of(FEW_WRITES + 1);
+        bed.scatter();
+        bed.restart(PHONE, false);
+        bed.wait(Millis::minutes(2));
+        let phone = &bed.devices[PHONE];
+        assert!(phone.duty.is_sequencing() && phone.log.meets(&writes[0].needs));
+        assert_eq!((phone.log.vector().get(phone.stream), phone.waiting.len()), (0, writes.len()));
     }
 
     #[test]
