@@ -225,15 +225,15 @@ fn a_model_starts_afresh_if_either_end_has_lost_it_or_it_was_not_worth_keeping()
 fn golden_deltas_keep_their_layout_and_are_still_restored() {
     floodline_golden::assert_layout::<Delta>("delta");
     floodline_golden::assert_layout::<model::Abridged>("delta-abridged");
-    let segments = segments();
     let send = || {
-        let mut link = primed(Checks::default(), &segments[0]);
-        vec![link.delta_of(&segments[1]), link.delta_of(&segments[2])]
+        let [primer, later @ ..]: [_; 3] = segments().try_into().unwrap();
+        let mut link = primed(Checks::default(), &primer);
+        (primer, later.map(|segment| (link.delta_of(&segment), segment)))
     };
-    for deltas in floodline_golden::recorded("deltas", send) {
-        let link = primed(Checks::default(), &segments[0]);
-        for ((span, stored), delta) in segments[1..].iter().zip(deltas) {
-            assert_eq!(link.restore(*span, &delta).as_ref(), Some(stored));
+    for (primer, later) in floodline_golden::recorded_value("deltas", send) {
+        let link = primed(Checks::default(), &primer);
+        for (delta, (span, stored)) in later {
+            assert_eq!(link.restore(span, &delta), Some(stored));
         }
     }
 }
