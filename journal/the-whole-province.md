@@ -6,3 +6,31 @@
    12 GB more on each host, so one machine cannot say. The smallest cluster that holds it is 36 machines of 8 cores and 32 GB. `basin --faults` is played first, on four, while one machine makes the scenario.
 2. Do the valley's figures still hold, now that cores, the link coder and encryption have come? `valley-1000` needs 18 GB and two CPU hours, and a run of real processes needs a machine with nothing else on it.
 3. What does each change of this release gain at full size, and what are the final figures? These are the runs of [the last table](where-a-find-waits.md), side by side.
+
+## The full load was started twice, and stopped
+
+| attempt, with `--index-one-in 20` on 36 machines | commit | reached | CPU | memory |
+| --- | --- | --- | --- | --- |
+| `province --faults` | `1202f545` | Hour 95 of 816, after 22 minutes | 214,000 s | 897 GB, and up to 29 GB on a host |
+| The same with `--records 200000 --prose-percent 10` | `cef0ae3a` | Hour 58, after 8 minutes | 65,000 s | Not recorded |
+
+**The estimate was wrong by a factor of three or more.** The first attempt had used 71% of the estimated CPU for about 4 of the 12.6 million updates, and those had not spread yet. From hour 61 to hour 95 it took 20 seconds an hour,
+so the writes alone would have needed over two more hours. Each host took 12 GB for the 2 million records of the start, and grew by about 3 GB for each million updates, so it would have ended at 45 GB or more. We gave each host swap, which it had not yet needed.
+
+**We guessed that texts and their backlogs were the cost, and they are not.** The second attempt had a tenth of the prose, and was only a quarter quicker to hour 52. Two profiles of 15 seconds near that hour show why:
+
+| share of the host's time | a district's host | the trunk road's host |
+| --- | --- | --- |
+| The coder's functions among the top 24 to 32 symbols | 21% | 26% |
+| Of which `Speller::code` | 13% | 10% |
+| The allocator's, which the coder's models also use | 6% | 7% |
+| Idle | 14% | 18% |
+
+No other function reached 4%. The estimate was made before [each link coded summaries against its own past](priming-the-coder.md). A segment used to be coded once, and now it is coded at each of its thousands of hops.
+That is real work, which the bytes on each link depend on, so the simulator cannot share it. Playing the full load needs about a million CPU seconds and 1.6 TB, by extrapolation, or a model of the coder's sizes in place of the coder.
+
+## `basin --faults` cuts a camp off
+
+At `f9cbe280`, `basin --faults` with pooled indexes found everything that could be found, at 1.120 times the limit, but `check` reported one record that differed and 59 writes with no mark.
+The cases that it printed are in the camp `v9c22`. The scenario destroys its only vehicle at hour 46, and no other ever comes. Two phones had walked in with newer versions than its shelter will ever get,
+so they differ from it, and their edits wait for a past that cannot arrive. The printed write is on six disks. The checker does not know of a partition that never heals, and we have not given it that excuse.
