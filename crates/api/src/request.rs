@@ -129,6 +129,10 @@ pub struct Search {
     /// At 0.76, the hits are the names that could be one person's.
     #[serde(default)]
     pub min_score: f32,
+    /// With this, the hits may leave out the names that `compare` finds different from this one, which halves the work.
+    /// The desk uses it. Neither the HTTP API nor a link carries it.
+    #[serde(skip)]
+    pub only_agreeing: bool,
 }
 
 pub const MAX_RESULTS: u32 = 2000;

@@ -246,7 +246,7 @@ impl Device {
     /// The hits whose names agree with this one at `least` so well, even if they have checked out.
     pub async fn agreeing(&self, name: &str, least: Agreement, extent: Extent) -> Outcome<Found> {
         let min_score = if least == Agreement::OnePart { ONE_PART } else { LIKELY };
-        let search = Search { name: name.into(), departed: true, min_score, ..Search::default() };
+        let search = Search { name: name.into(), departed: true, min_score, only_agreeing: true, ..Search::default() };
         let mut found = match extent {
             Extent::First => self.search_for(Search { limit: FIRST_TRIES[0], ..search }).await?,
             Extent::Hundreds => self.search_for(Search { limit: FIRST_TRIES[1], ..search }).await?,

@@ -600,7 +600,7 @@ impl Index {
 /// What a search first asks the name index for.
 fn first_round(search: &Search) -> Query {
     let limit = search.limit.clamp(1, MAX_RESULTS) as usize * 3 / 2 + 8;
-    Query { name: search.name.clone(), limit, min_score: search.min_score }
+    Query { name: search.name.clone(), limit, min_score: search.min_score, only_agreeing: search.only_agreeing }
 }
 
 /// Whether a search lists this name, which the field has had at some time.

@@ -6,15 +6,37 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
 use crate::postings::Block;
+use crate::spelling::MAX_WORDS;
 use crate::vocabulary::Term;
 
-type Lists = HashMap<Term, Vec<u32>, FixedState>;
+type Lists = HashMap<Term, Vec<Posting>, FixedState>;
+
+/// A mention, with how many different words it has. Looking that up apart would cost a cache miss for each.
+#[derive(Clone, Copy)]
+pub(crate) struct Posting(u32);
+
+impl Posting {
+    const WORD_BITS: u32 = 4;
+
+    fn new(mention: u32, words: u8) -> Self {
+        const { assert!(MAX_WORDS < 1 << Self::WORD_BITS) };
+        assert!(mention.leading_zeros() >= Self::WORD_BITS, "an index has under 268 million mentions");
+        Self(mention << Self::WORD_BITS | u32::from(words) % (1 << Self::WORD_BITS))
+    }
+
+    pub fn mention(self) -> u32 {
+        self.0 >> Self::WORD_BITS
+    }
+
+    pub fn words(self) -> u8 {
+        self.0 as u8 % (1 << Self::WORD_BITS)
+    }
+}
 
 /// Mentions are counted from `start`, and each list is in order.
 pub(crate) struct Bearers {
     pub start: u32,
-    /// How many different words each mention has.
-    pub lengths: Vec<u8>,
+    count: u32,
     /// Names of one word are apart, since a search can often skip all the longer names that share only one word.
     alone: Lists,
     with_others: Lists,
@@ -24,19 +46,19 @@ impl Bearers {
     /// Those in these blocks, which are in order. It has every term, unless `only` some are wanted.
     pub fn of(blocks: &[&Block], only: Option<&[Term]>) -> Self {
         let start = blocks.first().map_or(0, |block| block.start);
-        let mut bearers = Self { start, lengths: Vec::new(), alone: Lists::default(), with_others: Lists::default() };
+        let mut bearers = Self { start, count: 0, alone: Lists::default(), with_others: Lists::default() };
         for block in blocks {
             // A lost block leaves a gap.
             let offset = block.start - start;
-            bearers.lengths.resize(offset as usize, 0);
-            bearers.lengths.extend(&block.lengths);
+            bearers.count = block.end() - start;
+            let posting = |member: u16| Posting::new(offset + u32::from(member), block.lengths[usize::from(member)]);
             let mut add = |term, members: &[[u8; 2]]| {
                 let is_alone = |member: &u16| block.lengths[usize::from(*member)] == 1;
                 for (lists, alone) in [(&mut bearers.alone, true), (&mut bearers.with_others, false)] {
                     let members = members.iter().map(|&member| u16::from_le_bytes(member));
                     let mut members = members.filter(|member| is_alone(member) == alone).peekable();
                     if members.peek().is_some() {
-                        lists.entry(term).or_default().extend(members.map(|member| offset + u32::from(member)));
+                        lists.entry(term).or_default().extend(members.map(posting));
                     }
                 }
             };
@@ -59,13 +81,13 @@ impl Bearers {
             if list.len() == list.capacity() {
                 list.reserve_exact(list.len() / 4 + 2);
             }
-            list.push(self.lengths.len() as u32);
+            list.push(Posting::new(self.count, terms.len() as u8));
         }
-        self.lengths.push(terms.len() as u8);
+        self.count += 1;
     }
 
     /// The mentions that have only this word, and those that have others too.
-    pub fn of_term(&self, term: Term) -> [&[u32]; 2] {
+    pub fn of_term(&self, term: Term) -> [&[Posting]; 2] {
         [&self.alone, &self.with_others].map(|lists| lists.get(&term).map_or(&[][..], Vec::as_slice))
     }
 }
@@ -75,7 +97,7 @@ pub(crate) struct MentionSet(Vec<u64>);
 
 impl MentionSet {
     pub fn for_all_of(bearers: &Bearers) -> Self {
-        Self(vec![0; bearers.lengths.len().div_ceil(64)])
+        Self(vec![0; bearers.count.div_ceil(64) as usize])
     }
 
     pub fn clear(&mut self) {

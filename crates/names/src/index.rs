@@ -211,7 +211,7 @@ impl NameIndex {
                 None => Ranking::new(&inverted, from_disk, query),
             })
         });
-        ranking.hits(from_disk, self.pages.end())
+        ranking.hits(from_disk, self.pages.end(), query.limit)
     }
 }
 
@@ -263,5 +263,25 @@ mod tests {
             assert_eq!(index.search(&disk, "Ana Ruiz", 9).len(), expected);
         }
         assert_eq!(index.search(&disk, "Bo Chen", 900).len(), 603);
+    }
+
+    #[test]
+    fn a_prepared_search_that_found_all_there_is_serves_any_higher_limit() {
+        let query = |limit| Query { min_score: crate::LIKELY, only_agreeing: true, ..Query::best("Ana Ruiz", limit) };
+        // With a limit of 5, a search stops once it has 45.
+        for (namesakes, is_served) in [(30, true), (60, false)] {
+            let disk = MemoryDisk::new(1 << 30);
+            let mut index = NameIndex::open(&disk);
+            let searcher = index.searcher(&disk);
+            for (seq, name) in (0..namesakes).zip(["Anna Ruiz", "Ana Ruis"].into_iter().cycle()) {
+                let record = RecordId { seq, ..RecordId::default() };
+                index.add(Mention { record, field: "name".into(), name: name.into() });
+            }
+            let answers = || [5, 20, 100].map(|limit| index.search_some(&disk, &query(limit)));
+            let unprepared = answers();
+            searcher.prepare(&query(5));
+            assert_eq!(index.shared.prepared(&query(100), 0..namesakes).is_some(), is_served);
+            assert_eq!(answers(), unprepared);
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
-use crate::bearers::{Bearers, MentionSet};
+use crate::bearers::{Bearers, MentionSet, Posting};
 use crate::likeness::{QUERY_SHARE, THRESHOLD};
 use crate::name::Name;
 use crate::spelling::{Word, assimilated, divisions, written_words};
@@ -174,8 +174,8 @@ struct Run<'a> {
     term: Term,
     part: usize,
     alike: u8,
-    alone: &'a [u32],
-    with_others: &'a [u32],
+    alone: &'a [Posting],
+    with_others: &'a [Posting],
 }
 
 impl Run<'_> {
@@ -203,33 +203,35 @@ impl Lookup<'_> {
         self.runs.iter().filter(|run| run.alike != (BY_SOUND * SAME as f32) as u8).map(|run| (run.term, run.len()))
     }
 
-    /// The mentions that have spellings of several parts, and perhaps some others, with how alike each part is.
+    /// The mentions that have spellings of several parts, and perhaps some others, with how alike each part is and how
+    /// many words they have.
     /// It leaves them in `listed`, and overwrites `seen`.
-    fn intersect(&self, [seen, listed]: &mut [MentionSet; 2]) -> HashMap<u32, [u8; MAX_PARTS], FixedState> {
+    fn intersect(&self, [seen, listed]: &mut [MentionSet; 2]) -> HashMap<u32, ([u8; MAX_PARTS], u8), FixedState> {
         let mut postings = [0; MAX_PARTS];
         self.runs.iter().for_each(|run| postings[run.part] += run.with_others.len());
         // Most postings are of the commonest part, and those are read only once.
         let commonest = (0..MAX_PARTS).max_by_key(|&part| postings[part]).unwrap_or(0);
         let rarer = || self.runs.iter().filter(|run| run.part != commonest);
-        let mut found = HashMap::<_, [u8; MAX_PARTS], _>::default();
-        let mut note = |mention, run: &Run| {
-            let alike = &mut found.entry(mention).or_default()[run.part];
+        let mut found = HashMap::default();
+        let mut note = |posting: Posting, run: &Run| {
+            let alike = &mut found.entry(posting.mention()).or_insert(([0; MAX_PARTS], posting.words())).0[run.part];
             *alike = run.alike.max(*alike);
         };
         listed.clear();
         if rarer().next().is_some() {
             seen.clear();
             for run in rarer() {
-                run.with_others.iter().filter(|&&it| !seen.insert(it)).for_each(|&it| _ = listed.insert(it));
+                let mentions = run.with_others.iter().map(|it| it.mention());
+                mentions.filter(|&it| !seen.insert(it)).for_each(|it| _ = listed.insert(it));
             }
             for run in self.runs.iter().filter(|run| run.part == commonest) {
-                for &mention in run.with_others.iter().filter(|&&it| seen.contains(it)) {
-                    listed.insert(mention);
-                    note(mention, run);
+                for &posting in run.with_others.iter().filter(|it| seen.contains(it.mention())) {
+                    listed.insert(posting.mention());
+                    note(posting, run);
                 }
             }
             for run in rarer() {
-                run.with_others.iter().filter(|&&it| listed.contains(it)).for_each(|&it| note(it, run));
+                run.with_others.iter().filter(|it| listed.contains(it.mention())).for_each(|&it| note(it, run));
             }
         }
         found
@@ -255,21 +257,22 @@ impl Lookup<'_> {
                 false => sum.to_bits(),
             }
         };
-        let Bearers { start, lengths, .. } = self.bearers;
-        let candidate = |alike, mention: u32| (estimate(alike, lengths[mention as usize].into()), start + mention);
-        self.intersect(sets).into_iter().for_each(|(mention, alike)| best.offer(candidate(alike, mention)));
+        let start = self.bearers.start;
+        for (mention, (alike, words)) in self.intersect(sets) {
+            best.offer((estimate(alike, words.into()), start + mention));
+        }
         // Each of the rest has one part. Its estimate is highest if its name is short, and newer ones win ties.
         let [_, listed] = sets;
         for run in &self.runs {
             let alike = std::array::from_fn(|at| if at == run.part { run.alike } else { 0 });
-            for (mentions, fewest_words) in [(run.alone, 1), (run.with_others, 2)] {
+            for (postings, fewest_words) in [(run.alone, 1), (run.with_others, 2)] {
                 let highest = estimate(alike, fewest_words);
-                for &mention in mentions.iter().rev() {
-                    if (highest, start + mention) < best.floor {
+                for &posting in postings.iter().rev() {
+                    if !best.has_room_for((highest, start + posting.mention())) {
                         break;
                     }
-                    if listed.insert(mention) {
-                        best.offer(candidate(alike, mention));
+                    if listed.insert(posting.mention()) {
+                        best.offer((estimate(alike, posting.words().into()), start + posting.mention()));
                     }
                 }
             }
@@ -282,30 +285,46 @@ pub(crate) struct Best {
     room: usize,
     /// Mentions before this number are gone.
     first: u32,
-    floor: Candidate,
-    kept: Vec<Candidate>,
+    floor: u64,
+    kept: Vec<u64>,
+}
+
+/// One number sorts much faster than a pair does.
+fn packed((estimate, number): Candidate) -> u64 {
+    u64::from(estimate) << 32 | u64::from(number)
 }
 
 impl Best {
     pub fn new(room: usize, first: u32) -> Self {
-        Self { room, first, floor: (THRESHOLD.to_bits(), 0), kept: Vec::new() }
+        Self { room, first, floor: packed((THRESHOLD.to_bits(), 0)), kept: Vec::new() }
+    }
+
+    #[inline]
+    fn has_room_for(&self, candidate: Candidate) -> bool {
+        packed(candidate) >= self.floor
     }
 
     #[inline]
     fn offer(&mut self, candidate: Candidate) {
-        if candidate >= self.floor && candidate.1 >= self.first {
-            self.kept.push(candidate);
+        if self.has_room_for(candidate) && candidate.1 >= self.first {
+            self.kept.push(packed(candidate));
             if self.kept.len() / 2 > self.room {
-                self.floor = *self.kept.select_nth_unstable_by(self.room, |a, b| b.cmp(a)).1;
-                self.kept.truncate(self.room);
+                self.drop_the_worst();
             }
         }
     }
 
+    fn drop_the_worst(&mut self) {
+        self.floor = *self.kept.select_nth_unstable_by_key(self.room, |&it| Reverse(it)).1;
+        self.kept.truncate(self.room);
+    }
+
     /// Best first.
     pub fn into_sorted(mut self) -> Vec<Candidate> {
-        self.kept.sort_unstable_by(|a, b| b.cmp(a));
-        self.kept.truncate(self.room);
-        self.kept
+        if self.kept.len() > self.room {
+            self.drop_the_worst();
+        }
+        self.kept.sort_unstable_by_key(|&it| Reverse(it));
+        self.kept.into_iter().map(|it| ((it >> 32) as u32, it as u32)).collect()
     }
 }

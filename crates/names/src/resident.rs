@@ -1,6 +1,6 @@
 //! A copy of the mentions in memory, for threads that search without the disk. It takes about 30 bytes for each.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use crate::pages::Saved;
 
@@ -15,12 +15,21 @@ struct Chunk {
 }
 
 #[derive(Default)]
-pub(crate) struct Resident(BTreeMap<u32, Chunk>);
+pub(crate) struct Resident {
+    chunks: VecDeque<Chunk>,
+    /// How many chunks there would be before those.
+    dropped: u32,
+}
 
 impl Resident {
     /// Numbers must rise.
     pub fn push(&mut self, number: u32, saved: Saved) {
-        let chunk = self.0.entry(number / CHUNK_MENTIONS).or_default();
+        if self.chunks.is_empty() {
+            self.dropped = number / CHUNK_MENTIONS;
+        }
+        let nth = (number / CHUNK_MENTIONS - self.dropped) as usize;
+        self.chunks.resize_with(nth + 1, Chunk::default);
+        let chunk = &mut self.chunks[nth];
         chunk.ends.resize((number % CHUNK_MENTIONS) as usize, chunk.bytes.len() as u32);
         chunk.bytes = postcard::to_extend(&saved, std::mem::take(&mut chunk.bytes)).expect("a Vec takes anything");
         chunk.ends.push(chunk.bytes.len() as u32);
@@ -30,10 +39,8 @@ impl Resident {
     }
 
     fn saved(&self, number: u32) -> &[u8] {
-        let at = (number % CHUNK_MENTIONS) as usize;
-        let Some(chunk) = self.0.get(&(number / CHUNK_MENTIONS)).filter(|chunk| at < chunk.ends.len()) else {
-            return &[];
-        };
+        let (nth, at) = ((number / CHUNK_MENTIONS).wrapping_sub(self.dropped), (number % CHUNK_MENTIONS) as usize);
+        let Some(chunk) = self.chunks.get(nth as usize).filter(|chunk| at < chunk.ends.len()) else { return &[] };
         let start = at.checked_sub(1).map_or(0, |before| chunk.ends[before]);
         &chunk.bytes[start as usize..chunk.ends[at] as usize]
     }
@@ -49,6 +56,8 @@ impl Resident {
     }
 
     pub fn drop_before(&mut self, number: u32) {
-        self.0 = self.0.split_off(&(number / CHUNK_MENTIONS));
+        while self.dropped < number / CHUNK_MENTIONS && self.chunks.pop_front().is_some() {
+            self.dropped += 1;
+        }
     }
 }

@@ -79,7 +79,7 @@ impl Shared {
 
     /// A ranking that was drawn from all but the last few of these mentions.
     pub fn prepared(&self, query: &Query, mentions: Range<u32>) -> Option<Arc<Ranking>> {
-        let latest = self.all_prepared().iter().find(|it| it.query == *query).cloned();
+        let latest = self.all_prepared().iter().find(|it| it.serves(query)).cloned();
         latest.filter(|it| it.among.start == mentions.start && mentions.end - it.among.end <= MAX_LATER_MENTIONS)
     }
 }

@@ -23,6 +23,8 @@ pub(crate) struct Strangers<'a> {
     run_together: Outward,
     /// Nothing if it has several.
     writing: Option<Writing>,
+    /// Only names that agree count, and not those that are merely spelt alike.
+    only_agreeing: bool,
     /// By the text between two spaces.
     met: HashMap<Word, Token, FixedState>,
 }
@@ -33,12 +35,15 @@ struct Outward {
     length: usize,
     letters: u64,
     families: u8,
+    /// Some are not in the query's writing.
+    is_foreign: bool,
 }
 
 impl Outward {
     fn and(self, next: Self) -> Self {
         let letters = self.letters | next.letters | (self.letters & next.letters) << 32;
-        Self { length: self.length + next.length, letters, families: self.families | next.families }
+        let (families, is_foreign) = (self.families | next.families, self.is_foreign || next.is_foreign);
+        Self { length: self.length + next.length, letters, families, is_foreign }
     }
 }
 
@@ -52,14 +57,15 @@ struct Token {
 }
 
 impl<'a> Strangers<'a> {
-    pub fn new(query: &str, name: &'a Name) -> Self {
+    pub fn new(query: &str, name: &'a Name, only_agreeing: bool) -> Self {
         let (words, first) = (words(query), name.pieces().next().map(|part| part.writing));
         let together = joined(words.iter().map(Word::as_slice));
         Self {
             name,
-            run_together: Outward { length: together.len(), letters: letters(&together), families: 0 },
+            run_together: Outward { length: together.len(), letters: letters(&together), ..Outward::default() },
             words: Vec::from_iter(words.iter().map(|word| (word.clone(), sound(word)))),
             writing: first.filter(|&first| name.pieces().all(|part| part.writing == first)),
+            only_agreeing,
             met: HashMap::with_capacity_and_hasher(1024, FixedState::default()),
         }
     }
@@ -96,8 +102,11 @@ impl<'a> Strangers<'a> {
     fn may_be_one_part(&self, run: Outward) -> bool {
         // The "l" of an Arabic article may be dropped in joining.
         let but_l = |families: u8| families & !consonant_families(b"l");
-        let is_near =
-            |part: &Part| but_l(part.families()) == but_l(run.families) && part.spelt.len().abs_diff(run.length) <= 2;
+        let is_near = |part: &Part| match (but_l(part.families()) ^ but_l(run.families)).count_ones() {
+            // Joining can change one family, and another script another.
+            differing if run.is_foreign => differing <= 2,
+            differing => differing == 0 && part.spelt.len().abs_diff(run.length) <= 2,
+        };
         self.name.pieces().any(|part| !part.is_joined && is_near(part))
     }
 
@@ -109,16 +118,22 @@ impl<'a> Strangers<'a> {
         let may_be_initials = word.len() <= 3 && !word[1..].iter().any(|letter| b"aeiouy".contains(letter));
         // `Name` parts the Arabic article from its word.
         let is_optional_or_has_an_article = is_title_or_particle(word) || text.starts_with("ال");
-        if Some(*writing) != self.writing || !stands_alone || may_be_initials || is_optional_or_has_an_article {
+        // A transliteration can score well though it does not agree.
+        let is_foreign = Some(*writing) != self.writing;
+        if (is_foreign && !self.only_agreeing) || !stands_alone || may_be_initials || is_optional_or_has_an_article {
             return special;
         }
-        let (part, its_sound) = (Part::of_word(word, *writing), sound(word));
+        let part = Part::of_word(word, *writing);
         if self.name.pieces().any(|ours| ours.is_joined && ours.fit(&part).is_some()) {
             return special;
         }
-        let is_alike = self.words.iter().any(|(ours, sound)| resemblance(ours, word, *sound == its_sound) > 0.0)
+        let is_spelt_alike = || {
+            let its_sound = sound(word);
+            self.words.iter().any(|(ours, sound)| resemblance(ours, word, *sound == its_sound) > 0.0)
+        };
+        let is_alike = (!self.only_agreeing && is_spelt_alike())
             || self.name.pieces().any(|ours| !ours.is_joined && ours.fit(&part).is_some());
-        let outward = Outward { length: word.len(), letters: letters(word), families: part.families() };
+        let outward = Outward { length: word.len(), letters: letters(word), families: part.families(), is_foreign };
         Token { outward, is_alike, is_special: false }
     }
 }
@@ -136,8 +151,8 @@ mod tests {
         let names = Vec::from_iter(parts().flat_map(|first| parts().map(move |last| format!("{first} {last}"))));
         let parsed = Vec::from_iter(names.iter().map(|name| Name::new(name)));
         let mut passed_over = 0;
-        for (query, sought) in names.iter().zip(&parsed) {
-            let mut strangers = Strangers::new(query, sought);
+        for ((query, sought), only_agreeing) in names.iter().zip(&parsed).flat_map(|it| [(it, false), (it, true)]) {
+            let mut strangers = Strangers::new(query, sought, only_agreeing);
             let least = if sought.is_one_word() { 1 } else { 2 };
             for (name, theirs) in
                 names.iter().zip(&parsed).filter(|(name, _)| strangers.has_fewer_in_common(name, least))
@@ -146,6 +161,6 @@ mod tests {
                 passed_over += 1;
             }
         }
-        assert!(passed_over > names.len().pow(2) / 10, "it passed over only {passed_over}");
+        assert!(passed_over > 2 * names.len().pow(2) / 10, "it passed over only {passed_over}");
     }
 }

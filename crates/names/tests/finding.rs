@@ -217,14 +217,15 @@ fn a_search_with_a_least_score_gives_every_name_that_agrees_and_says_when_there_
     names.extend((0..3000).map(|number| format!("{} {}", ["Maria", "Khan"][number as usize % 2], stranger(number))));
     let (mut index, disk) = crowd(0);
     names.iter().zip(0..).for_each(|(name, seq)| index.add(mention(seq, name)));
-    for query in &queries {
+    for (query, only_agreeing) in queries.iter().flat_map(|query| [(query, false), (query, true)]) {
         let (found, has_more) =
-            index.search_some(&disk, &Query { name: query.clone(), limit: 5000, min_score: LIKELY });
+            index.search_some(&disk, &Query { name: query.clone(), limit: 5000, min_score: LIKELY, only_agreeing });
+        assert!(!only_agreeing || found.iter().all(|(it, _)| compare(query, &it.name) > Agreement::Different));
         assert!(!has_more && found.iter().all(|(_, likeness)| likeness.score >= LIKELY), "{query}");
         for name in names.iter().filter(|name| compare(query, name) >= Agreement::Possible) {
             assert!(found.iter().any(|(mention, _)| mention.name == *name), "{query} misses {name}");
         }
     }
-    let few = Query { name: "Mary Smith".into(), limit: 3, min_score: LIKELY };
+    let few = Query { min_score: LIKELY, ..Query::best("Mary Smith", 3) };
     assert!(matches!(index.search_some(&disk, &few), (found, true) if found.len() == 3));
 }

@@ -21,7 +21,7 @@ pub(super) type Given = BTreeSet<[u8; 8]>;
 pub(super) struct Paging(VecDeque<([u8; 8], Given)>);
 
 fn key(search: &Search, skip: u32) -> [u8; 8] {
-    fingerprint(&(&search.name, search.limit, search.departed, search.min_score, skip))
+    fingerprint(&(&search.name, search.limit, search.departed, search.min_score, search.only_agreeing, skip))
 }
 
 impl Paging {
