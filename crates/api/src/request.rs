@@ -129,7 +129,7 @@ pub struct Search {
     /// At 0.76, the hits are the names that could be one person's.
     #[serde(default)]
     pub min_score: f32,
-    /// With this, the hits may leave out the names that `compare` finds different from this one, which halves the work.
+    /// With this, the hits may leave out the names that `compare` finds different from this one, which saves work.
     /// The desk uses it. Neither the HTTP API nor a link carries it.
     #[serde(skip)]
     pub only_agreeing: bool,

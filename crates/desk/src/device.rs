@@ -71,6 +71,15 @@ impl Extent {
     pub const IN_TURN: [Self; 3] = [Self::First, Self::Hundreds, Self::Thousands];
 }
 
+/// What the hits that agree with a name are for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    Showing,
+    /// They decide what may be said of somebody. Such a search is quicker, and looks further, so it also finds more of the
+    /// far-fetched names that agree only by chance.
+    Screening,
+}
+
 #[derive(Clone)]
 pub struct Device {
     pub handle: Handle,
@@ -240,13 +249,14 @@ impl Device {
 
     /// Every hit that could be of the person with this name, even if they have checked out.
     pub async fn matches(&self, name: &str) -> Outcome<Found> {
-        self.agreeing(name, worth_offering(name), Extent::All).await
+        self.agreeing(name, worth_offering(name), Extent::All, Purpose::Showing).await
     }
 
     /// The hits whose names agree with this one at `least` so well, even if they have checked out.
-    pub async fn agreeing(&self, name: &str, least: Agreement, extent: Extent) -> Outcome<Found> {
+    pub async fn agreeing(&self, name: &str, least: Agreement, extent: Extent, purpose: Purpose) -> Outcome<Found> {
         let min_score = if least == Agreement::OnePart { ONE_PART } else { LIKELY };
-        let search = Search { name: name.into(), departed: true, min_score, only_agreeing: true, ..Search::default() };
+        let only_agreeing = purpose == Purpose::Screening;
+        let search = Search { name: name.into(), departed: true, min_score, only_agreeing, ..Search::default() };
         let mut found = match extent {
             Extent::First => self.search_for(Search { limit: FIRST_TRIES[0], ..search }).await?,
             Extent::Hundreds => self.search_for(Search { limit: FIRST_TRIES[1], ..search }).await?,

@@ -14,7 +14,7 @@ use floodline_names::{Agreement, Lookalikes, compare};
 use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
-use crate::device::{Device, Extent, worth_offering};
+use crate::device::{Device, Extent, Purpose, worth_offering};
 use crate::entry::{Entry, EntryId, Source, TOLD_BY};
 use crate::exchange::Twins;
 use crate::marked_names::MarkedNames;
@@ -343,7 +343,7 @@ pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<Publ
     let mut extents = Extent::IN_TURN.into_iter();
     let (people, coverage) = loop {
         let extent = extents.next().unwrap_or(Extent::All);
-        let found = Namesakes::find(device, &mut namesakes, (name, least), extent, now).await?;
+        let found = Namesakes::find(device, &mut namesakes, (name, least), extent, Purpose::Showing, now).await?;
         let people = first_public(device, &mut screen, &mut graph, name, found).await?;
         if people.len() > KIOSK_PEOPLE || found.is_all_read {
             break (people, found.coverage.clone());
@@ -465,11 +465,12 @@ impl Namesakes {
         known: &'a mut KnownNamesakes,
         (name, least): (&str, Agreement),
         extent: Extent,
+        purpose: Purpose,
         now: i64,
     ) -> Outcome<&'a Self> {
         let key = (name.to_owned(), least);
         if known.get(&key).is_none_or(|it| !it.is_all_read && it.extent < extent) {
-            let found = Self::of(device, device.agreeing(name, least, extent).await?, extent, now);
+            let found = Self::of(device, device.agreeing(name, least, extent, purpose).await?, extent, now);
             match known.get_mut(&key) {
                 // The hub did not answer in time.
                 Some(fewer) if fewer.coverage.scope != found.coverage.scope => {
@@ -523,7 +524,8 @@ impl Around {
     ) -> Outcome<Self> {
         let (own, mut ids, mut is_complete, mut is_all_read) = (&person.principal().id, Vec::new(), true, true);
         for name in person.entries.iter().flat_map(|entry| &entry.names).collect::<BTreeSet<_>>() {
-            let found = Namesakes::find(device, namesakes, (name, worth_offering(name)), extent, graph.now()).await?;
+            let sought = (name.as_str(), worth_offering(name));
+            let found = Namesakes::find(device, namesakes, sought, extent, Purpose::Screening, graph.now()).await?;
             let could_be_them = |other: &&Entry| {
                 person.entries.iter().any(|entry| entry.could_be(other.ages, &other.sex, YEARS_OUT_FOR_A_STRANGER))
             };

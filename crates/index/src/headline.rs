@@ -56,5 +56,8 @@ impl Headlines {
 
 /// As [`Headlines::of`], for one hit.
 pub fn headline(record: Record, field: &str) -> Record {
+    if !field.starts_with(GUEST) && record.fields.keys().all(|name| is_shared(name)) {
+        return record;
+    }
     Headlines::new(record.into()).of(field)
 }

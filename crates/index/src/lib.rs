@@ -549,8 +549,9 @@ impl Index {
         id: RecordId,
         fields: &BTreeSet<String>,
     ) -> BTreeMap<String, (Option<Record>, bool)> {
-        let alike =
-            |whole: Option<Record>| fields.iter().map(|field| (field.clone(), (whole.clone(), false))).collect();
+        let alike = |whole: Option<Record>| {
+            fields.iter().cloned().zip(std::iter::repeat_n((whole, false), fields.len())).collect()
+        };
         let cut = |excerpt: Excerpt| {
             let all_fields = excerpt.field_count();
             if !self.is_complete() {

@@ -17,7 +17,7 @@ use super::people::{ASKED_TO_WITHHOLD, elements};
 use super::plan::Fields;
 use super::{people, rows, stay};
 use crate::age::Age;
-use crate::device::Extent;
+use crate::device::{Extent, Purpose};
 use crate::entry::Entry;
 use crate::exchange::Import;
 use crate::exchange::pfif::{Element, our_status, source_of};
@@ -96,7 +96,7 @@ impl Facts {
         let hits = if self.name.is_empty() {
             Vec::new()
         } else {
-            device.agreeing(&self.name, Agreement::Same, Extent::All).await?.hits
+            device.agreeing(&self.name, Agreement::Same, Extent::All, Purpose::Showing).await?.hits
         };
         for hit in hits {
             let entry =
