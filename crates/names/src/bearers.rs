@@ -21,7 +21,7 @@ impl Posting {
     fn new(mention: u32, words: u8) -> Self {
         const { assert!(MAX_WORDS < 1 << Self::WORD_BITS) };
         assert!(mention.leading_zeros() >= Self::WORD_BITS, "an index has under 268 million mentions");
-        Self(mention << Self::WORD_BITS | u32::from(words) % (1 << Self::WORD_BITS))
+        Self((mention << Self::WORD_BITS) | (u32::from(words) % (1 << Self::WORD_BITS)))
     }
 
     pub fn mention(self) -> u32 {
