@@ -7,6 +7,8 @@ Entries use the words and the file names of their time. The code now says *segme
 
 - [A handheld's memory, and how far back it remembers names](a-handhelds-memory.md)
 - [A hub's health](a-hubs-health.md)
+- [The access log](access-log.md)
+- [First copies of addenda, and fewer asks](addenda-first-copies.md)
 - [Notes on other districts' records](addenda.md)
 - [The baseline](baseline.md)
 - [What an idle handheld hears](battery.md)
@@ -17,6 +19,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [A handheld that has shown what no log has](carrying-on.md)
 - [Charging simulated devices for computing](charging-for-computing.md)
 - [Changes to the fault tests, reviewed](checker-reviews.md)
+- [Checking release 0.3.0 from outside](checking-release-0-3-0.md)
 - [Checking the promises](checking-the-promises.md)
 - [Comparing names part by part](comparing-names.md)
 - [Fewer segments, and cores first at home](cores-first.md)
@@ -57,6 +60,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Reading back an edit, with no hub](loans.md)
 - [One scenario on many machines](many-machines.md)
 - [Mending a store in place](mending-in-place.md)
+- [Mixed versions](mixed-versions.md)
 - [Name search](name-search.md)
 - [Naming a write's past](naming-the-past.md)
 - [Offering a backlog](offering-a-backlog.md)
@@ -91,6 +95,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Simulating a province](simulating-a-province.md)
 - [Small and full phones at a border](small-devices-at-borders.md)
 - [Sorting a list as a whole](sorted-lists.md)
+- [Roles for staff](staff-roles.md)
 - [Deriving standing searches from the reports](standing-searches.md)
 - [A stolen publisher cannot hide an edition](stolen-publisher.md)
 - [The storage engine](storage-engine.md)

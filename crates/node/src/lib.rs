@@ -5,6 +5,7 @@
 //! waiting, sync once, and act. The other does the waiting on sockets. Clients reach the first through a
 //! [`Handle`], as the HTTP API does, and other devices reach it through its [`Surroundings`].
 
+mod access_log;
 mod admission;
 mod background;
 mod changes;
@@ -36,6 +37,7 @@ mod tokens;
 mod turns;
 mod unsaved;
 
+pub use access_log::{AccessEvent, Act, Actor};
 pub use admission::Overloaded;
 pub use changes::{Change, Changes};
 pub use config::{Config, ThinLink};
@@ -51,7 +53,9 @@ pub use floodline_store::{FORMAT as STORE_FORMAT, Syncing};
 pub use floodline_vault::{Credential, FolderKey, Vault};
 pub use folder::{Addresses, Folder, FolderError, store_key};
 pub use handle::{Event, Handle, Unavailable};
-pub use http::{Access, Denied, bearer_token, openapi, require_token, serve_connections};
+pub use http::{
+    Access, Bearer, Denied, authorise, bearer_token, openapi, permission_for, require_token, serve_connections,
+};
 pub use joining::{Code, Invitation, InviteError, JoinError, OpenInvitation, join, rejoin};
 pub use key_files::FleetFile;
 pub use keyring::Keyring;

@@ -3,13 +3,14 @@
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::{Extension, Form};
+use floodline_node::Act;
 use maud::{Markup, html};
 
 use super::form::{self, Input, Shape, Typed, hidden};
 use super::frame::Page;
 use crate::problem::{Outcome, Problem};
 use crate::protection;
-use crate::staff::{self, MIN_PASSWORD};
+use crate::staff::{self, MIN_PASSWORD, Member};
 use crate::visit::{Visit, Visitor};
 
 /// Stands in for a sign-in's token in a browser that has been left to the public.
@@ -35,6 +36,23 @@ pub fn password(typed: &Typed) -> &str {
     typed.0.get("password").map_or("", String::as_str)
 }
 
+/// Checks a password, within the ration of guesses, and logs a wrong one.
+pub async fn try_password(visit: &Visit, name: &str, password: &str) -> Outcome<Member> {
+    let (desk, device) = (&visit.desk, &visit.device);
+    desk.wrong_passwords.take(visit.address)?;
+    let checked = staff::check_password(&desk.hashing, device, name, password).await;
+    match &checked {
+        Ok(_) => desk.wrong_passwords.give_back(visit.address),
+        Err(problem) if problem.status == StatusCode::UNAUTHORIZED => {
+            // What was typed for a name may be a password, or a missing person.
+            let account = staff::member(device, name).await?.map(|member| member.name).unwrap_or_default();
+            desk.handle.log_acts(&visit.actor(), vec![(Act::WrongPassword, account)]).await?;
+        }
+        Err(_) => {}
+    }
+    checked
+}
+
 /// Whoever sets a device up is at the device, and may make its first account in a browser. Once the device has any
 /// record to protect, being first at its keyboard is not enough, and it takes the command.
 async fn may_make_first_account(visit: &Visit) -> Outcome<bool> {
@@ -48,7 +66,7 @@ async fn may_make_first_account(visit: &Visit) -> Outcome<bool> {
 }
 
 async fn sign_in_page(visit: &Visit, typed: &Typed) -> Outcome<Page> {
-    let is_first = staff::names(&visit.device).await?.is_empty();
+    let is_first = staff::members(&visit.device).await?.is_empty();
     let is_lost = is_first && !staff::is_new_desk(&visit.device).await?;
     let body = html! {
         h1 { (say!("staff.sign_in")) }
@@ -95,14 +113,14 @@ pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
         if !visit.address.is_loopback() {
             return Err(Problem::new(StatusCode::FORBIDDEN, say!("staff.not_here")));
         }
-        desk.wrong_passwords.take(visit.address)?;
         if may_make_first_account(&visit).await? {
-            staff::add(&desk.hashing, device, name, password(&typed)).await?;
-            protection::set_password(desk, name, password(&typed), typed.get(PROTECT) == "yes").await?;
+            super::staff::save_account(&visit, name, password(&typed), None, typed.get(PROTECT) == "yes").await?;
         }
-        let token = staff::sign_in(&desk.hashing, device, name, password(&typed)).await?;
-        desk.wrong_passwords.give_back(visit.address);
-        protection::note_sign_in(desk, name, password(&typed)).await;
+        let member = try_password(&visit, name, password(&typed)).await?;
+        let token = staff::sign_in(device, desk.handle.actor(&member.name, visit.address)).await?;
+        if member.may_unlock() {
+            protection::note_sign_in(desk, name, password(&typed)).await;
+        }
         Ok(token)
     };
     let token = match sign_in.await {
