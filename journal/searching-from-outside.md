@@ -24,3 +24,18 @@ A shelter had 20,000 sightings, whose names were made of 16 syllables, so that e
 
 So the bound holds the median, but a write that arrives during a wave waits behind it. The rate is far from the goal of 1,000 a second over 5 million records, which would need a wave to take 8 ms. That size has not been tried.
 The next steps are to take the searches off the replica's thread, and to keep the kiosk's `Screen` between searches, since each builds its own from all the marks.
+
+## A priority in place of the share
+
+The later rule began a search only while the replica's thread had lately been idle for half of the time, or else twice a second. But a search that had begun stood in the same queue as staff's, and ahead of the links.
+
+Its requests now wait in a queue of their own (`crates/node/src/background.rs`). The thread takes one when it would otherwise sleep, and gives them a twentieth of its time while it is busy. Lowering the priority of the ranking threads was rejected, since they hold a lock for which the replica can wait.
+
+Four clients read pages of 250 records as fast as they could, which kept the thread busy, and 16 more searched. These are three alternating runs of 10 s, of development builds at 2 million records, with four times as many runnable threads as cores. The rates are therefore noisy. The new build also has [the quicker search for namesakes](searching-for-all-that-agree.md#comparing-before-scoring). The effect on a sync itself was not timed.
+
+| a second | old | new |
+| --- | --- | --- |
+| Pages, alone | 76, 51, 63 | 36, 41, 71 |
+| Pages, beside the flood | 74, 27, 48 | 34, 35, 69 |
+| Searches, beside the pages | 2.5, 2.6, 2.6 | 0.8, 0.8, 1.5 |
+| Searches, alone | 8.1, 5.3, 6.4 | 8.5, 11.0, 7.9 |
