@@ -125,7 +125,7 @@ const { lockCookie } = document.body.dataset;
 const isLocked = () => document.cookie.split("; ").includes(`${lockCookie}=yes`);
 
 async function lock() {
-  document.cookie = `${lockCookie}=yes; Path=/; SameSite=Lax`;
+  document.cookie = `${lockCookie}=yes; Path=/; SameSite=Lax${location.protocol === "https:" ? "; Secure" : ""}`;
   const notice = Object.assign(document.createElement("p"), { className: "notice" });
   notice.textContent = document.body.dataset.locked;
   document.body.className = "public";

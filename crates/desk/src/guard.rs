@@ -11,10 +11,12 @@ use floodline_api::{AccessScope, Permission, SESSION_HEADER, Session};
 use floodline_node::{Bearer, Denied, authorise};
 
 use crate::address::escaped;
+use crate::browsers::Channel;
+use crate::browsers::listener::OverTls;
 use crate::problem::{Outcome, Problem};
 use crate::staff::{self, Member};
 use crate::state::Desk;
-use crate::visit::{KEY_PREFIX, LOCKED, SEEN, Visit};
+use crate::visit::{KEY_PREFIX, LOCKED, PAIRED, SEEN, Visit};
 
 /// No script or style but our own files, and no framing: even markup that slipped through could do nothing.
 pub const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
@@ -23,14 +25,15 @@ pub const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self
 impl Visit {
     async fn identify_browser(&mut self, method: &Method, headers: &HeaderMap) -> Outcome<()> {
         // No GET changes anything.
-        if !matches!(*method, Method::GET | Method::HEAD) && !is_from_own_page(headers) {
+        let has_own_scheme = self.channel == Channel::Plain || text(headers, header::ORIGIN).starts_with("https://");
+        if !(matches!(*method, Method::GET | Method::HEAD) || (has_own_scheme && is_from_own_page(headers))) {
             return Err(Problem::new(StatusCode::FORBIDDEN, say!("problem.other_site")));
         }
-        // The desk is plain HTTP, so anybody on the camp's Wi-Fi could copy a cookie that crossed it.
-        self.token = self.cookie(headers, "staff").filter(|_| self.address.is_loopback());
+        // Anybody on the camp's Wi-Fi could copy a cookie that crossed it by plain HTTP.
+        self.token = self.cookie(headers, "staff").filter(|_| self.may_sign_in());
         self.staff = match &self.token {
             _ if self.cookie(headers, LOCKED).is_some() => None,
-            Some(token) => staff::signed_in_as(&self.device, token).await?,
+            Some(token) => staff::signed_in_as(&self.device, token, self.channel.browser()).await?,
             None => {
                 self.is_demonstration().then(|| Member { name: say!("staff.demonstration"), role: AccessScope::Admin })
             }
@@ -40,6 +43,13 @@ impl Visit {
 
     /// Finds out who is asking, and whether the table of permissions admits them. The error is the whole answer.
     async fn admit(&mut self, request: &mut Request) -> Result<Permission, Response> {
+        if self.channel != Channel::Plain {
+            let secret = self.cookie(request.headers(), PAIRED);
+            self.channel = Channel::of(&self.device, secret).await.map_err(IntoResponse::into_response)?;
+        }
+        if self.channel == Channel::Unpaired && self.uri.path() != "/pair" {
+            return Err(Redirect::to("/pair").into_response());
+        }
         if has_bearer(request.headers()) {
             let (Bearer { scope, name }, permission) =
                 self.desk.handle.access().admit(request).map_err(refuse_token)?;
@@ -108,7 +118,7 @@ fn is_own_name(host: &str) -> bool {
 fn can_wait(request: &Request) -> bool {
     let confirms_a_write =
         request.uri().query().is_some_and(|query| query.split('&').any(|it| it.starts_with("sent=")));
-    let is_a_form = ["/report", "/sighting", "/sign-in"].contains(&request.uri().path());
+    let is_a_form = ["/report", "/sighting", "/sign-in", "/pair"].contains(&request.uri().path());
     request.method() == Method::GET && !is_a_form && !confirms_a_write
 }
 
@@ -131,9 +141,10 @@ pub async fn admit(
 ) -> Response {
     let (headers, address) = (request.headers().clone(), peer.ip().to_canonical());
     let device = desk.device.new_session();
-    let (is_local, uri) = (is_local(address, &headers), request.uri().clone());
+    let channel = if request.extensions().get::<OverTls>().is_some() { Channel::Unpaired } else { Channel::Plain };
+    let (is_local, uri) = (channel == Channel::Plain && is_local(address, &headers), request.uri().clone());
     let has_own_name = is_own_name(text(&headers, header::HOST));
-    let mut visit = Visit { desk, device, staff: None, token: None, address, is_local, has_own_name, uri };
+    let mut visit = Visit { desk, device, staff: None, token: None, address, channel, is_local, has_own_name, uri };
     // The command line sends its session as it does to the API, and a browser in a cookie.
     let sent = headers.get(SESSION_HEADER).and_then(|session| session.to_str().ok()).filter(|it| !it.is_empty());
     let known = sent.map(String::from).or_else(|| visit.cookie(&headers, SEEN)).map(Session);

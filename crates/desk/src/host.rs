@@ -19,10 +19,14 @@ impl Host {
     pub(crate) fn public_addresses(&self) -> Result<Vec<SocketAddr>, String> {
         // The setting may leave the choice of a port to the system.
         let bound = self.folder.addresses().and_then(|addresses| addresses.api).unwrap_or(self.config.api);
-        let interfaces = || Ok(floodline_platform::interfaces()?.iter().map(|interface| interface.address).collect());
-        let addresses = reachable(self.config.api.ip(), interfaces)?;
-        Ok(addresses.into_iter().map(|address| (address, bound.port()).into()).collect())
+        addresses_of((self.config.api.ip(), bound.port()).into())
     }
+}
+
+/// The same for any socket that listens.
+pub(crate) fn addresses_of(bound: SocketAddr) -> Result<Vec<SocketAddr>, String> {
+    let interfaces = || Ok(floodline_platform::interfaces()?.iter().map(|interface| interface.address).collect());
+    Ok(reachable(bound.ip(), interfaces)?.into_iter().map(|address| (address, bound.port()).into()).collect())
 }
 
 fn reachable(

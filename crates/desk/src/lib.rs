@@ -9,6 +9,7 @@ mod words;
 mod address;
 mod age;
 mod appearance;
+mod browsers;
 mod cases;
 mod device;
 mod drives;
@@ -41,6 +42,7 @@ mod stash;
 mod state;
 mod stock;
 mod tally;
+pub mod tls;
 mod tray;
 mod unread;
 mod unscreened;
@@ -79,7 +81,12 @@ pub fn router(handle: Handle, admission: Admission, host: Host) -> Router {
     desk.handle.spawn_vital(watches::stand(desk.device.clone(), desk.cards.clone()));
     desk.handle.spawn_vital(cases::collect(desk.device.clone(), desk.inbox.clone()));
     desk.handle.spawn_vital(desk.device.new_session().prepare_lists());
+    desk.handle.spawn_vital(browsers::listener::reopen(desk.clone()));
     let from_outside = outside::routes(desk.device.clone());
+    guarded_pages(desk).merge(from_outside)
+}
+
+fn guarded_pages(desk: Arc<Desk>) -> Router {
     let pages = pages::routes().layer(from_fn_with_state(desk.clone(), guard::admit));
-    pages.layer(from_fn_with_state(desk, guard::wait_in_turn)).merge(pages::assets()).merge(from_outside)
+    pages.layer(from_fn_with_state(desk, guard::wait_in_turn)).merge(pages::assets())
 }

@@ -11,6 +11,9 @@ use crate::problem::Outcome;
 use crate::rows::Rows;
 
 const KEPT: usize = 60;
+/// Beyond those, each member of staff keeps their own last few, so that a busy colleague does not push them out.
+const KEPT_FOR_EACH: usize = 5;
+const MAX_KEPT: usize = 200;
 const ROW: &str = "sent";
 const FORMS: &str = "sent forms";
 
@@ -22,6 +25,17 @@ pub struct Sent {
     pub what: String,
     pub by: String,
     pub at: i64,
+}
+
+/// `all` has the newest first.
+fn trim<T>(all: &mut Vec<T>, author: impl Fn(&T) -> &String) {
+    let (mut counts, mut seen) = (BTreeMap::<String, usize>::new(), 0);
+    all.retain(|write| {
+        let own = counts.entry(author(write).clone()).or_default();
+        (*own, seen) = (*own + 1, seen + 1);
+        seen <= KEPT || *own <= KEPT_FOR_EACH
+    });
+    all.truncate(MAX_KEPT);
 }
 
 /// Newest first.
@@ -36,7 +50,7 @@ pub async fn note(device: &Device, written: &Written, entry: EntryId, what: Stri
         let mut all: Vec<Sent> = rows.get(ROW).unwrap_or_default();
         all.retain(|earlier| earlier.update != sent.update);
         all.insert(0, sent);
-        all.truncate(KEPT);
+        trim(&mut all, |sent| &sent.by);
         rows.put(ROW, &all)
     });
     if let Err(problem) = noted.await {
@@ -61,6 +75,8 @@ pub struct Form {
     pub fields: BTreeMap<String, String>,
     pub record: RecordId,
     pub update: UpdateId,
+    #[serde(default)]
+    pub by: String,
 }
 
 /// Newest first.
@@ -74,10 +90,22 @@ pub async fn note_form(device: &Device, form: Form) {
     let noted = device.rows(move |rows| {
         let mut all: Vec<Form> = rows.get(FORMS).unwrap_or_default();
         all.insert(0, form);
-        all.truncate(KEPT);
+        trim(&mut all, |form| &form.by);
         rows.put(FORMS, &all)
     });
     if let Err(problem) = noted.await {
         tracing::warn!(status = %problem.status, "a form is missing from the desk's list of forms");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_colleague_leaves_the_others_their_last_writes() {
+        let mut all = [vec!["busy".to_owned(); 100], vec!["quiet".to_owned(); 8]].concat();
+        trim(&mut all, |name| name);
+        assert_eq!(all, [vec!["busy"; KEPT], vec!["quiet"; KEPT_FOR_EACH]].concat());
     }
 }

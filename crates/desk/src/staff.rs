@@ -1,5 +1,7 @@
 //! Who may sign in at this device, and who has. Neither a password nor a sign-in's token is kept, only their hashes.
 
+use std::collections::BTreeMap;
+
 use argon2::{Algorithm, Argon2, Params, Version};
 use axum::http::StatusCode;
 use floodline_api::{AccessScope, Permission};
@@ -56,6 +58,9 @@ impl Account {
 struct SignIn {
     name: String,
     at: i64,
+    /// The id of the paired browser, unless it was on the device itself. The token works nowhere else.
+    #[serde(default)]
+    browser: Option<String>,
 }
 
 impl SignIn {
@@ -201,7 +206,7 @@ fn check_an_administrator_stays(rows: &Rows, key: &str, role: Option<AccessScope
 }
 
 /// The event is in the same commit as its change. A full disk must not keep an account from being removed.
-fn log(rows: &mut Rows, event: AccessEvent) {
+pub fn log(rows: &mut Rows, event: AccessEvent) {
     if rows.0.log(&event).is_err() {
         tracing::warn!(act = event.act, "the disk is full, so the access log lacks an event");
     }
@@ -228,7 +233,7 @@ pub async fn check_password(hashing: &Hashing, device: &Device, name: &str, pass
 }
 
 /// The write that finds the drive full fails. From then on the device keeps sign-ins in memory, so it is tried again.
-async fn change_sign_ins(
+pub async fn change_sign_ins(
     device: &Device,
     change: impl FnOnce(&mut Rows) -> Outcome<()> + Clone + Send + 'static,
 ) -> Outcome<()> {
@@ -239,25 +244,37 @@ async fn change_sign_ins(
 }
 
 /// Gives the token for the browser to keep. Call it once `check_password` has passed.
-pub async fn sign_in(device: &Device, by: Actor) -> Outcome<String> {
+pub async fn sign_in(device: &Device, by: Actor, browser: Option<String>) -> Outcome<String> {
     let token = random_text();
     let key = sign_in_key(&token);
     let work = change_sign_ins(device, move |rows| {
         end_sign_ins(rows, |sign_in| !sign_in.is_current());
-        rows.put(&key, &SignIn { name: by.name.clone(), at: floodline_node::wall_clock().0 })?;
+        rows.put(&key, &SignIn { name: by.name.clone(), at: floodline_node::wall_clock().0, browser })?;
         log(rows, by.did(Act::SignedIn, ""));
         Ok(())
     });
     work.await.map(|()| token)
 }
 
-pub async fn signed_in_as(device: &Device, token: &str) -> Outcome<Option<Member>> {
+pub async fn signed_in_as(device: &Device, token: &str, browser: Option<String>) -> Outcome<Option<Member>> {
     let key = sign_in_key(token);
     let work = device.rows(move |rows| {
-        let account = rows.get(&key).filter(SignIn::is_current).and_then(|it| rows.get(&account_key(&it.name)));
+        let sign_in = rows.get(&key).filter(|it: &SignIn| it.is_current() && it.browser == browser);
+        let account = sign_in.and_then(|it| rows.get(&account_key(&it.name)));
         Ok(account.as_ref().map(Account::member))
     });
     work.await
+}
+
+/// Who is signed in on each paired browser, by its id.
+pub async fn at_browsers(device: &Device) -> Outcome<BTreeMap<String, String>> {
+    let mut all = device.rows(|rows| Ok(rows.all::<SignIn>(SIGN_IN))).await?;
+    all.sort_by_key(|(_, it)| it.at);
+    Ok(all.into_iter().filter(|(_, it)| it.is_current()).filter_map(|(_, it)| Some((it.browser?, it.name))).collect())
+}
+
+pub fn sign_out_of_browser(rows: &mut Rows, id: &str) {
+    end_sign_ins(rows, |sign_in| sign_in.browser.as_deref() == Some(id));
 }
 
 pub async fn sign_out(device: &Device, token: &str) -> Outcome<()> {

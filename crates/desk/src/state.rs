@@ -9,7 +9,7 @@ use crate::host::Host;
 use crate::plans::Plans;
 use crate::ration::Ration;
 use crate::stash::Stash;
-use crate::{cases, drives, exchange, releases, staff, tally, watches};
+use crate::{browsers, cases, drives, exchange, releases, staff, tally, watches};
 
 /// Who counts as staff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +42,8 @@ pub(crate) struct Desk {
     /// What their open pages ask about it, which must not use up the turns of a new draft.
     pub enquiries: Ration,
     pub hashing: staff::Hashing,
+    pub listener: tokio::sync::OnceCell<browsers::listener::Listener>,
+    pub pairing_code: browsers::PairingCode,
     pub import: exchange::LatestImport,
     pub exports: Arc<exchange::Exports>,
     pub entry_dates: exchange::EntryDates,
@@ -68,6 +70,8 @@ impl Desk {
             submissions: Ration::per_minute(20),
             enquiries: Ration::per_minute(60),
             hashing: Default::default(),
+            listener: Default::default(),
+            pairing_code: Default::default(),
             import: Default::default(),
             exports: Default::default(),
             plans: Default::default(),

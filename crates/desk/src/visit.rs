@@ -14,6 +14,7 @@ use floodline_node::Actor;
 use percent_encoding::percent_decode_str;
 
 use crate::address::escaped;
+use crate::browsers::Channel;
 use crate::device::Device;
 use crate::ids::fingerprint;
 use crate::problem::Problem;
@@ -24,6 +25,8 @@ use crate::state::{Admission, Desk};
 pub const SEEN: &str = "seen";
 /// The cookie that the script sets when "Lock" is pressed. It outranks a sign-in, which a device that is down cannot end.
 pub const LOCKED: &str = "locked";
+/// The cookie that holds a paired browser's secret.
+pub const PAIRED: &str = "paired";
 
 tokio::task_local! {
     /// What the retry keys of the forms on this page begin with.
@@ -39,6 +42,7 @@ pub struct Visit {
     pub staff: Option<Member>,
     pub token: Option<String>,
     pub address: IpAddr,
+    pub channel: Channel,
     /// From a browser on the device itself.
     pub is_local: bool,
     /// The browser knows this device by a name that no web site can have.
@@ -52,7 +56,23 @@ impl Visit {
     /// Browsers send a host's cookies to all of its ports, so each device's have names of their own.
     pub fn cookie_name(&self, purpose: &str) -> String {
         let identity = format!("{:?}", self.desk.handle.claims().link_key);
-        format!("floodline-{purpose}-{}", &fingerprint([&*identity])[..8])
+        // With this prefix, no page that came by plain HTTP can set one.
+        let prefix = if self.channel == Channel::Plain { "" } else { "__Host-" };
+        format!("{prefix}floodline-{purpose}-{}", &fingerprint([&*identity])[..8])
+    }
+
+    /// The same host serves the kiosk by plain HTTP, and a paired browser must send no cookie there.
+    fn cookie_scope(&self) -> &'static str {
+        if self.channel == Channel::Plain { "Path=/" } else { "Path=/; Secure" }
+    }
+
+    /// Whether nobody else on the network can read this request, and it is from a browser on which staff may sign in.
+    pub fn may_sign_in(&self) -> bool {
+        match self.channel {
+            Channel::Plain => self.address.is_loopback(),
+            Channel::Unpaired => false,
+            Channel::Paired(_) => true,
+        }
     }
 
     pub fn cookie(&self, headers: &HeaderMap, purpose: &str) -> Option<String> {
@@ -68,14 +88,15 @@ impl Visit {
 
     /// A sign-in lasts until the browser is closed. What staff have seen must outlast that, since a restore closes it.
     pub fn set_cookie(&self, response: &mut Response, purpose: &str, value: &str) {
-        let (name, age) = (self.cookie_name(purpose), if purpose == SEEN { "; Max-Age=31536000" } else { "" });
-        let cookie = format!("{name}={}; Path=/; HttpOnly; SameSite=Lax{age}", escaped(value));
+        let (name, age) =
+            (self.cookie_name(purpose), if [SEEN, PAIRED].contains(&purpose) { "; Max-Age=31536000" } else { "" });
+        let cookie = format!("{name}={}; {}; HttpOnly; SameSite=Lax{age}", escaped(value), self.cookie_scope());
         response.headers_mut().append(header::SET_COOKIE, cookie.parse().expect("it has been escaped"));
     }
 
     /// It is deleted and not emptied, because a script cannot overwrite a cookie that `set_cookie` has set.
     pub fn unlock(&self, response: &mut Response) {
-        let cookie = format!("{}=; Path=/; Max-Age=0", self.cookie_name(LOCKED));
+        let cookie = format!("{}=; {}; Max-Age=0", self.cookie_name(LOCKED), self.cookie_scope());
         response.headers_mut().append(header::SET_COOKIE, cookie.parse().expect("a cookie's name is plain text"));
     }
 

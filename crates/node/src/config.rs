@@ -15,6 +15,9 @@ pub struct Config {
     pub capacity: Option<ByteSize>,
     /// Where the API and the pages listen.
     pub api: SocketAddr,
+    /// Where a shelter serves its pages to staff's own browsers, by HTTPS, once one has been paired. The default is
+    /// `0.0.0.0:7353`.
+    pub paired_browsers: Option<SocketAddr>,
     /// Whether the API asks for the token in the data folder.
     pub require_token: bool,
     /// Where other devices reach this one, by TCP and by UDP.
@@ -96,6 +99,7 @@ impl Default for Config {
         Self {
             capacity: None,
             api: (Ipv4Addr::LOCALHOST, 7350).into(),
+            paired_browsers: None,
             require_token: true,
             links: (Ipv6Addr::UNSPECIFIED, 7351).into(),
             discovery: true,

@@ -92,7 +92,7 @@ async fn serve(address: SocketAddr, site: WebSite, identity: Option<Identity>) -
     let serving = async {
         match identity {
             Some(identity) => {
-                let acceptor = identity.acceptor()?;
+                let acceptor = identity.acceptor();
                 serve_connections(listener, site.router(), MAX_CONNECTIONS, move |tcp| acceptor.accept(tcp)).await;
             }
             None => serve_connections(listener, site.router(), MAX_CONNECTIONS, |tcp| async { Ok(tcp) }).await,

@@ -5,24 +5,15 @@ use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use floodline_desk::tls::{self, provider};
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::client::verify_server_name;
-use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use tokio_rustls::rustls::sign::CertifiedKey;
 
 const READ_EVERY: Duration = Duration::from_secs(60);
-
-#[allow(
-    deprecated,
-    reason = "ring has no post-quantum key exchange, but is far smaller than AWS-LC, and phones have this program too"
-)]
-fn provider() -> CryptoProvider {
-    ring::default_provider()
-}
 
 #[derive(Debug)]
 struct Files {
@@ -67,18 +58,16 @@ impl Identity {
         }
     }
 
-    pub fn acceptor(self) -> Result<TlsAcceptor> {
+    pub fn acceptor(self) -> TlsAcceptor {
         let identity = Arc::new(self);
-        let config = ServerConfig::builder_with_provider(Arc::new(provider()));
-        let config = config.with_safe_default_protocol_versions()?.with_no_client_auth();
-        let config = config.with_cert_resolver(identity.clone());
+        let acceptor = tls::acceptor(identity.clone());
         tokio::spawn(async move {
             loop {
                 tokio::time::sleep(READ_EVERY).await;
                 identity.read_again();
             }
         });
-        Ok(Arc::new(config).into())
+        acceptor
     }
 }
 

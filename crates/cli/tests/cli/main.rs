@@ -17,6 +17,9 @@ mod keys;
 mod links;
 mod locks;
 mod mixed_folders;
+#[path = "../../../lab/tests/desk/namespaces.rs"]
+mod namespaces;
+mod paired_browsers;
 mod photos;
 #[path = "../../../lab/tests/desk/ports.rs"]
 mod ports;

@@ -9,6 +9,7 @@ use super::form::search_field;
 use super::frame::Page;
 use super::icons::icon;
 use super::parts::{self, status};
+use crate::browsers::Channel;
 use crate::privacy::{PublicNews, PublicPerson, PublicResults, kiosk_search};
 use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
@@ -62,7 +63,7 @@ pub async fn page(visit: &Visit) -> Outcome<Markup> {
             }
         }
         // The visitors' page keeps drafts in the browser, so it is not for the screen that everybody shares.
-        @if visit.is_at_a_shelter() && !visit.is_local {
+        @if visit.is_at_a_shelter() && !visit.is_local && visit.channel == Channel::Plain {
             p.next-steps { a.button href=(super::visitors::ADDRESS) { (icon("tray")) (say!("kiosk.tell")) } }
         }
         p.staff-door { a href="/sign-in" { (say!("staff.sign_in")) } }

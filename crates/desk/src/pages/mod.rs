@@ -2,6 +2,7 @@
 
 mod access_log;
 mod banner;
+mod browsers;
 mod case;
 mod coverage;
 mod describe;
@@ -24,6 +25,7 @@ mod missing;
 mod others;
 pub mod outside;
 pub mod overview;
+mod pairing;
 mod parts;
 mod password;
 mod person;
@@ -70,12 +72,16 @@ pub fn routes() -> Router {
         .route("/tray/{ticket}/discard", post(tray::discard))
         .route("/tray/{ticket}/drop", post(tray::drop_card))
         .route("/tray/{ticket}/discard-all", post(tray::discard_all))
+        .route("/staff/browsers", get(browsers::page).post(browsers::begin_pairing))
+        .route("/staff/browsers/end", post(browsers::end_pairing))
+        .route("/staff/browsers/{browser}/sign-out", post(browsers::sign_out))
         .merge(fleet::routes())
         .merge(erasures::routes())
         .route_layer(from_fn(shelters_only));
     let for_a_shelters_public = Router::new()
         .route(visitors::ADDRESS, get(visitors::show).post(visitors::submit))
         .route(downloads::ADDRESS, get(downloads::page))
+        .route("/pair", get(pairing::form).post(pairing::submit))
         .route("/get/{name}", get(downloads::file))
         .route_layer(from_fn(shelters_only));
     let for_staff = Router::new()

@@ -1,6 +1,7 @@
 //! QR codes, and the addresses at which the camp's phones can open this desk.
 
 use std::fmt::Write;
+use std::net::SocketAddr;
 
 use maud::{Markup, html};
 use qrcode::{Color, QrCode};
@@ -30,11 +31,20 @@ pub fn code(link: &str) -> Markup {
 /// The code and the address of one of this desk's public pages, or else why no phone could open it.
 /// On a device with several networks, staff choose the one that the phones are on.
 pub fn of_page(visit: &Visit, path: &str) -> Result<Markup, Markup> {
-    let warning = |advice| html! { p.notice.warning { (icon("warning")) span { (advice) } } };
-    let addresses = visit.desk.host.public_addresses().map_err(warning)?;
+    at_one_of(visit, visit.desk.host.public_addresses(), "http", path)
+}
+
+/// The same for a page that is served at these addresses.
+pub fn at_one_of(
+    visit: &Visit,
+    addresses: Result<Vec<SocketAddr>, String>,
+    scheme: &str,
+    path: &str,
+) -> Result<Markup, Markup> {
+    let addresses = addresses.map_err(|advice| html! { p.notice.warning { (icon("warning")) span { (advice) } } })?;
     let asked = visit.query().get("at").parse().ok();
     let chosen = asked.filter(|asked| addresses.contains(asked)).unwrap_or(addresses[0]);
-    let link = format!("http://{chosen}{path}");
+    let link = format!("{scheme}://{chosen}{path}");
     Ok(html! {
         @if addresses.len() > 1 {
             div.screen-only {

@@ -42,7 +42,14 @@ pub async fn note_saved(visit: &Visit, typed: &Typed, saved: String, written: &W
 async fn remember(visit: &Visit, typed: &Typed, fields: BTreeMap<String, String>, written: &Written) {
     if !typed.get("key").is_empty() {
         let (key, words) = (typed.get("key").into(), typed.fingerprint());
-        let form = sent::Form { key, words, fields, record: written.record, update: written.update };
+        let form = sent::Form {
+            key,
+            words,
+            fields,
+            record: written.record,
+            update: written.update,
+            by: visit.staff_name().into(),
+        };
         sent::note_form(&visit.device, form).await;
     }
 }

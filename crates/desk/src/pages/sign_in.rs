@@ -53,6 +53,16 @@ pub async fn try_password(visit: &Visit, name: &str, password: &str) -> Outcome<
     checked
 }
 
+/// Signs in somebody whose password `try_password` has passed, and gives the token for their browser.
+pub async fn begin(visit: &Visit, member: &Member, password: &str) -> Outcome<String> {
+    let by = visit.desk.handle.actor(&member.name, visit.address);
+    let token = staff::sign_in(&visit.device, by, visit.channel.browser()).await?;
+    if member.may_unlock() {
+        protection::note_sign_in(&visit.desk, &member.name, password).await;
+    }
+    Ok(token)
+}
+
 /// Whoever sets a device up is at the device, and may make its first account in a browser. Once the device has any
 /// record to protect, being first at its keyboard is not enough, and it takes the command.
 async fn may_make_first_account(visit: &Visit) -> Outcome<bool> {
@@ -76,7 +86,7 @@ async fn sign_in_page(visit: &Visit, typed: &Typed) -> Outcome<Page> {
                 @if visit.is_demonstration() {
                     p { (say!("staff.demonstration_lead")) }
                     button.primary { (say!("staff.enter")) }
-                } @else if !visit.address.is_loopback() {
+                } @else if !visit.may_sign_in() {
                     p { (say!("staff.not_here")) }
                 } @else if is_lost {
                     p { (say!("staff.lost")) }
@@ -105,23 +115,19 @@ pub async fn form(Extension(visit): Visitor) -> Outcome<Markup> {
 }
 
 pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Response> {
-    let (desk, device, name) = (&visit.desk, &visit.device, typed.get("name"));
+    let name = typed.get("name");
     let sign_in = async {
         if visit.is_demonstration() {
             return Ok(String::new());
         }
-        if !visit.address.is_loopback() {
+        if !visit.may_sign_in() {
             return Err(Problem::new(StatusCode::FORBIDDEN, say!("staff.not_here")));
         }
         if may_make_first_account(&visit).await? {
             super::staff::save_account(&visit, name, password(&typed), None, typed.get(PROTECT) == "yes").await?;
         }
         let member = try_password(&visit, name, password(&typed)).await?;
-        let token = staff::sign_in(device, desk.handle.actor(&member.name, visit.address)).await?;
-        if member.may_unlock() {
-            protection::note_sign_in(desk, name, password(&typed)).await;
-        }
-        Ok(token)
+        begin(&visit, &member, password(&typed)).await
     };
     let token = match sign_in.await {
         Ok(token) => token,

@@ -15,7 +15,7 @@ use crate::words::term;
 use crate::{protection, staff};
 
 /// Each tab's address, and its wording under `staff_tab`.
-const TABS: [(&str, &str); 2] = [("/staff", "accounts"), ("/staff/log", "log")];
+const TABS: [(&str, &str); 3] = [("/staff", "accounts"), ("/staff/browsers", "browsers"), ("/staff/log", "log")];
 const OWN_PASSWORD: &str = "own_password";
 const ROLE: &str = "role";
 /// The form that sets a password also adds accounts, and must not change the role of one that exists.
@@ -92,7 +92,7 @@ pub fn tab(visit: &Visit, name: &str, body: Markup) -> Page {
     let body = html! {
         div.heading {
             h1 { (term("staff_tab", name)) }
-            div.tabs { @for (address, name) in TABS {
+            div.tabs { @for (address, name) in TABS.into_iter().filter(|tab| tab.1 != "browsers" || visit.is_at_a_shelter()) {
                 a.button href=(address) aria-current=[(address == visit.uri.path()).then_some("page")] { (term("staff_tab", name)) }
             } }
         }

@@ -47,6 +47,25 @@ impl Browser {
         )
     }
 
+    /// A phone in the network namespace of this name, which can reach `host`. Its launcher is written in `folder`.
+    pub fn phone_in(namespace: &str, host: &str, folder: &Path) -> Self {
+        let launcher = folder.join(format!("chromium-in-{namespace}"));
+        let found = "$(command -v chromium || command -v chromium-browser || command -v google-chrome)";
+        std::fs::write(&launcher, format!("#!/bin/sh\nexec nsenter --net=/run/netns/{namespace} {found} \"$@\"\n"))
+            .unwrap();
+        std::fs::set_permissions(&launcher, std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap();
+        // The driver stays outside the namespace, and so cannot use a port.
+        let args = ["--remote-debugging-pipe".into(), format!("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {host}")];
+        Self::start(json!({ "mobileEmulation": phone_screen(), "binary": launcher, "args": args }))
+    }
+
+    /// Opens an address whose certificate the browser does not know, and presses on through the warning.
+    pub fn go_despite_the_warning(&self, address: &str) {
+        let _ = self.runtime.block_on(self.client.goto(address));
+        self.press_within("", "Advanced");
+        self.press_within("", "Proceed to");
+    }
+
     pub fn without_scripts() -> Self {
         Self::start(json!({ "prefs": { "profile.managed_default_content_settings.javascript": 2 } }))
     }
@@ -122,6 +141,19 @@ impl Browser {
             control.click().await
         };
         until(&format!("{words:?} can be pressed"), || self.runtime.block_on(press()).is_ok());
+    }
+
+    /// Saves a picture of the page, if `FLOODLINE_PICTURES` names a folder for it.
+    pub fn picture(&self, name: &str) {
+        if let Some(folder) = std::env::var_os("FLOODLINE_PICTURES") {
+            let picture = self.runtime.block_on(self.client.screenshot()).unwrap();
+            std::fs::write(Path::new(&folder).join(format!("{name}.png")), picture).unwrap();
+        }
+    }
+
+    /// How many it would send to the page that it shows.
+    pub fn cookies(&self) -> usize {
+        self.runtime.block_on(self.client.get_all_cookies()).unwrap().len()
     }
 
     pub fn agree(&self) {

@@ -93,6 +93,13 @@ impl Laptop {
         Self::with_neighbour("truck", &["--role", "truck"])
     }
 
+    /// A laptop whose kiosk is open to every network that it is on, at the usual port.
+    pub fn on_the_wifi() -> Self {
+        let mut laptop = Self::enrol();
+        laptop.serve("0.0.0.0:7350");
+        laptop
+    }
+
     pub fn meet(&mut self, other: &Self) {
         let links = Folder::open(other.folder()).unwrap().addresses().unwrap().links.unwrap();
         self.peers = format!("peers = ['{links}']");
