@@ -52,7 +52,7 @@ impl ServerCertVerifier for Exception {
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        vec![SignatureScheme::ECDSA_NISTP256_SHA256]
+        floodline_desk::tls::provider().signature_verification_algorithms.supported_schemes()
     }
 }
 

@@ -18,7 +18,7 @@ const PUBLIC: &str = "GET /, POST /, GET /sign-in, POST /sign-in, POST /sign-out
 const VOLUNTEER: &str = "GET /news, GET /more, POST /ask-a-shelter, GET /report, POST /report, GET /sighting, \
     POST /sighting, GET /records/{entry}, POST /records/{entry}/fetch, POST /records/{entry}/check-out, GET /rosters, \
     GET /rosters/{roster}, POST /rosters/{roster}, GET /supplies, POST /supplies, POST /supplies/{supply}, GET /sent, \
-    GET /status, POST /status/new-session, GET /password, POST /password";
+    GET /status, POST /status/new-session, GET /password, POST /password, GET /waiting/{watch}/print";
 /// Any route that has one of these in it, and any route of the API that the scope `write` lacks.
 const ADMINISTRATOR: &str =
     "/staff, erase, erasure, /person, /devices, /invite, /drive, /position, /carry-on, /accept-marks";
@@ -276,5 +276,30 @@ fn a_volunteers_password_does_not_unlock_the_folder() {
     for (name, unlocks) in [("admin", true), ("caseworker", true), ("volunteer", false), ("demoted", false)] {
         let outcome = site.with_password("desk", &format!("verify --unlock-as {name}"), PASSWORD);
         assert_eq!(outcome.is_ok(), unlocks, "{name}: {outcome:?}");
+    }
+}
+
+#[test]
+fn a_familys_slip_has_only_what_they_said_and_does_not_show_that_somebody_is_protected() {
+    let site = Site::staffed(&[]);
+    let [volunteer, caseworker] = ["volunteer", "caseworker"].map(|name| site.sign_in("desk", name));
+    let slip_on = |page: String| page.split('"').find(|it| it.ends_with("/print")).expect(&page).to_owned();
+    caseworker.send("/waiting", "key=1&name=Bo+Lind&age=9");
+    let unreported = slip_on(caseworker.page("/waiting"));
+    assert!(["Bo Lind", "9 years", "Only this desk"].iter().all(|words| caseworker.page(&unreported).contains(words)));
+
+    let report = volunteer.send("/report", "key=2&name=Zenobia+Quill&age=34&place=SECRET&contact=SECRET");
+    let path = slip_on(volunteer.page(&report));
+    let slip = |staff: &Staff| {
+        let page = staff.page(&path);
+        let (head, rest) = page.split_once("<article").unwrap().1.split_once("Printed").unwrap();
+        head.to_owned() + rest.split_once("Reference").unwrap().1
+    };
+    let before = slip(&volunteer);
+    assert!(before.contains("Zenobia Quill") && before.contains("North") && !before.contains("SECRET"), "{before}");
+    caseworker.send("/sighting", "key=3&name=Zenobia+Quill&age=34&status=alive&place=SECRET&withheld=yes");
+    assert_eq!(slip(&caseworker), before);
+    for path in [&path, &unreported, "/waiting/nothing/print"] {
+        assert!(volunteer.ask(&format!("GET {path}"), "").starts_with("HTTP/1.1 404"), "{path}");
     }
 }

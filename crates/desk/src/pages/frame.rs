@@ -158,7 +158,7 @@ impl Visit {
         SECTIONS.into_iter().filter(is_offered)
     }
 
-    fn whereabouts(&self) -> Markup {
+    pub(super) fn whereabouts(&self) -> Markup {
         let (claims, fleet) = (self.desk.handle.claims(), self.desk.handle.fleet());
         let camp = claims.camp.and_then(|camp| fleet.camp_name(camp));
         html! { @if let Some(camp) = camp { bdi { (camp) } " · " } bdi { (claims.name) } }

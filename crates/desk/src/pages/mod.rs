@@ -41,6 +41,7 @@ mod rosters;
 mod screened;
 mod sent;
 mod sign_in;
+mod slip;
 mod staff;
 mod status;
 pub mod supplies;
@@ -111,6 +112,7 @@ pub fn routes() -> Router {
         .route("/waiting/{watch}/reconsider", post(waiting::reconsider))
         .route("/waiting/{watch}/noted", post(waiting::note_ending))
         .route("/waiting/{watch}/resume", post(waiting::resume))
+        .route("/waiting/{watch}/print", get(slip::page))
         .route("/waiting/{watch}/stop", post(waiting::stop))
         .route("/missing", get(missing::page).post(missing::filter))
         .route("/missing/print", get(missing::print))

@@ -130,6 +130,7 @@ fn deeds(visit: &Visit, view: &RecordView, entry: &Entry, person: &Person, marks
         @if entry.status() == "reunited" { (undo_reunion_button(view)) }
         @else if entry.source == Source::Report { (reunite_button(view, entry, person)) }
         (sighting_button(visit, entry))
+        @if entry.source == Source::Report { (super::slip::button(&entry.id.to_string())) }
         @if !entry.has_left() { a.button href={ (here) "/edit" } { (icon("edit")) (say!("record.edit")) } }
         @if entry.source == Source::Guest { a.button href={ "/rosters/" (view.id) } { (icon("rosters")) (say!("rosters.open")) } }
         a.button href=(describe::search_address(if entry.name.is_empty() { "/describe" } else { "/" }, Some(entry))) {

@@ -1,6 +1,6 @@
 //! What a volunteer is shown of people: nobody whom "do not disclose" covers, and no free text, which could name one.
 //!
-//! A volunteer reaches people only by a search, a roster, a record's page and the list of writes. Each asks this file.
+//! A volunteer reaches people only by a search, a roster, a record's page, a family's slip and the list of writes. Each asks this file.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,7 @@ use super::frame::Page;
 use super::icons::icon;
 use super::parts::{self, entry_line};
 use super::{record, supplies};
-use crate::entry::{Entry, EntryId};
+use crate::entry::{Entry, EntryId, Source};
 use crate::exchange::Twins;
 use crate::news::Person;
 use crate::people::Graph;
@@ -118,7 +118,10 @@ pub async fn record_page(visit: &Visit, id: &EntryId) -> Outcome<Markup> {
                 (parts::absent(&graph, &person))
                 @for entry in &person.entries { (entry_line(entry, &name, now)) }
             }
-            div.actions { (record::sighting_button(visit, entry)) }
+            div.actions {
+                (record::sighting_button(visit, entry))
+                @if entry.source == Source::Report { (super::slip::button(&id.to_string())) }
+            }
             p.aside { (say!("screened.record")) }
         },
         _ if hidden == Hidden::Everybody => html! { (untitled) (hidden.notice()) },

@@ -253,7 +253,7 @@ async fn open_card(
                 } @else if let (Some((view, report)), Some(person), Some(_)) = (report, &person, with(true).next()) {
                     (reunite_button(view, report, person))
                 }
-                (family.report_link())
+                (super::slip::button(&family.id)) (family.report_link())
                 @if watch.report.is_none() && rejected > 0 {
                     (family.action("reconsider", html! { button.quiet { (say!("waiting.reconsider", n = rejected)) } }))
                 }

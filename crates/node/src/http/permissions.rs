@@ -60,6 +60,7 @@ const ROUTES: &[(Permission, &[&str])] = &[
             "POST /supplies",
             "POST /supplies/{supply}",
             "GET /sent",
+            "GET /waiting/{watch}/print",
             "GET /status",
             "POST /status/new-session",
             "GET /password",
