@@ -133,6 +133,7 @@ struct Member {
     gap: Option<Gap>,
     /// Its writes that were refused for lack of room.
     refused: Vec<UpdateId>,
+    brought: placed_elsewhere::Brought,
 }
 
 impl Member {
@@ -158,6 +159,7 @@ impl Member {
             asked: AskedOfWriter::default(),
             gap: None,
             refused: Vec::new(),
+            brought: Default::default(),
         }
     }
 }
@@ -244,6 +246,9 @@ impl Hub {
 
 impl Replica {
     pub(crate) fn took_office(&mut self) {
+        if self.me.role == Role::Handheld {
+            self.waiting.defer_strays(&self.membership, self.me.device, self.cx.now);
+        }
         self.hand_in();
         self.ask_again();
         self.place_waiting();
