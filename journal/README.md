@@ -95,6 +95,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Simulating a province](simulating-a-province.md)
 - [Small and full phones at a border](small-devices-at-borders.md)
 - [Sorting a list as a whole](sorted-lists.md)
+- [Staff's own browsers](staff-browsers.md)
 - [Roles for staff](staff-roles.md)
 - [Deriving standing searches from the reports](standing-searches.md)
 - [A stolen publisher cannot hide an edition](stolen-publisher.md)
