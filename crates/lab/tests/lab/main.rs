@@ -11,6 +11,7 @@ mod exports;
 mod false_alarms;
 mod fetching;
 mod field;
+mod full_passes;
 mod gathering;
 mod harsh_worlds;
 mod hostile_peers;

@@ -54,3 +54,30 @@ impl<K: Ord + Copy + Serialize> Names<K> {
         Some(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn known(keys: u32) -> Names<u64> {
+        let mut names = Names::default();
+        (0..keys).for_each(|key| names.note(u64::MAX - u64::from(key), 70_000));
+        names
+    }
+
+    #[test]
+    fn known_keys_take_two_bytes_each_and_the_others_stay() {
+        let names = known(20);
+        let whole = Prefixes::from_iter((0..21).map(|key| (u64::MAX - key, 70_000 + key as u32)));
+        let mut rest = whole.clone();
+        let shortened = names.shorten(&mut rest).unwrap();
+        assert_eq!((encode(&shortened).len(), rest.len()), (1 + 2 * 20, 1));
+        names.restore(&shortened, &mut rest).unwrap();
+        assert_eq!(rest, whole);
+    }
+
+    #[test]
+    fn a_number_that_names_no_key_is_refused() {
+        assert_eq!(known(3).restore(&Shortened(vec![(3, 0)]), &mut Prefixes::default()), None);
+    }
+}
