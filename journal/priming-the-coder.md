@@ -14,7 +14,7 @@ Each direction of a link has one model. It starts from one segment that crosses 
 The more a pass has to carry, the better its model gets, and a full pass is the only kind whose bytes make news late.
 
 - What is stored is always a key frame. No model is stored, spread, chosen or trusted, so none can be lost, forged or confused. Drives are unchanged.
-- After a contact that ended before its summaries did, and on a paced link, both ends keep the model in memory for their next contact. The follower names its model by 6 bytes of a hash.
+- In a divided fleet, after a contact that ended before its summaries did, and on a paced link, both ends keep the model in memory for their next contact. The follower names its model by 6 bytes of a hash.
   The sender is usually a few deltas ahead, so it sends those again, up to 24 KB. If the two disagree, they start afresh.
 - No other carrier can finish a delta that is cut. The receiver then asks for that segment in its stored form, which any carrier can finish, so the briefest contacts still add up.
 - A model holds names. It is only in memory, and holds nothing that the log does not.
@@ -48,7 +48,7 @@ The next rows replay what three receivers would take on full passes, when the sc
 | Pair of devices, kept between contacts | 4.48 | 4.97 | 5.81 |
 
 `basin` has 200 streams, so a link's model alone would have been worse than before between laptops and vehicles. That is why a pair keeps its model.
-The last row keeps every model. The product keeps one only from a pair's first full contact on, so it gains less.
+The last row keeps every model, as the product [now does](#keeping-every-pairs-model) in a divided fleet.
 
 ## What each change gained
 
@@ -71,6 +71,20 @@ On the trace's busy links, these bits of an update are left before a pair's mode
 | names | time | which record | key | author | form | amount | bed | age | place | `replaces` | notes | rest |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 10.9 | 7.5 | 3.9 | 3.3 | 3.0 | 2.7 | 2.5 | 2.0 | 1.8 | 1.6 | 1.1 | 0.9 | 0.8 |
+
+## Keeping every pair's model
+
+At first a pair kept its model only from its first full contact on. But that first one is already the pass that makes news late, so a divided fleet now keeps every pair's, within the same budget of memory.
+A core's signed past is also shortened against the streams and writers that the link has named. These two were measured only together, and with [the wait for strays](strays.md). Each cell is one simulated run.
+
+| ratio at p95, hours late, bytes an update | before | after |
+| --- | --- | --- |
+| `basin` | 1.113, 30.7, 13.1 | 1.104, 29.1, 12.7 |
+| `fork`, seed 2 | 1.051, 20.8, 11.4 | 1.017, 10.0, 10.9 |
+| `fork --untidy`, seed 1 | 1.109, 30.9, 18.5 | 1.104, 28.5, 18.2 |
+| `fork --linked 33` | 1.029, 0.5, 12.8 | 1.021, 0.4, 12.3 |
+
+**A wrong guess.** From the replay of `basin`'s batches we expected a tenth fewer bytes. Its summaries fell by 2.5%, which is nearer to what the replay of a real trace had said.
 
 ## What was tried or weighed, and dropped
 

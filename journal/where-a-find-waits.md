@@ -68,4 +68,30 @@ Charging each device for its computing, at measured rates, moves `fork`'s latene
 `basin` went from 1.416 and 64 hours late to 1.165 and 37 at `003887e9`. Models that a pair keeps between contacts and a shorter framing of cores came next, with smaller changes, and it reached 1.117 and 31. Editions gave 1.099 and 27.
 
 **What stands in the way now.** In `fork` it is the roads: 98% of the wait is for the first vehicle that could have come. `basin` and `--draft` still lose most of their hours where cores fill a pass abroad.
-`basin`'s camps each write little, so its cores are small, and each carries 128 bytes of signatures. One signature for many cores is the next thing to try. In `--draft` an update costs 28 bytes against 11, which has not been traced.
+`basin`'s camps each write little, so its cores are small, and each carries 128 bytes of signatures. In `--draft` an update cost 28 bytes against 11, because of [strays](strays.md).
+
+## What fills a pass in `basin`
+
+A temporary trace followed `basin` seed 1, without its reads and searches, to hour 60. That is early, and only four passes had been full, so the sample is small. They moved 9.2 bytes for each new update.
+Cores as deltas were 93% of them, pushes 3%, and vectors, acknowledgements and encounters 2%. Repeats were under 1%. So nothing but the cores themselves is worth shrinking.
+The mean of all 210,000 such cores on any link had 73 updates:
+
+| part of a core | bytes | share |
+| --- | --- | --- |
+| Coded updates, at 6.3 bytes each | 458 | 69% |
+| Two signatures | 128 | 19% |
+| Its signed past, and its writers' first updates | 25 | 4% |
+| The chain's head, and its start where the link had not had that | 22 | 3% |
+| Needs, vouchers' numbers, lengths and the message around it. The last two are estimated | 35 | 5% |
+
+[Keeping every pair's model, and shortening the past](priming-the-coder.md#keeping-every-pairs-model), brought `basin` to 1.104 and 29.1 hours. **It misses its targets of 1.06 and 20, and editions' 1.099 and 27.**
+The signatures are the one large part that is not news. None of these ways to shrink them was built, and their savings are estimates:
+
+| option | saves, of a core | what stands in the way |
+| --- | --- | --- |
+| The second voucher signs a Merkle root over all the cores that it makes for one pass | 45 bytes, or 7% | It must open a whole backlog before it sends any. Each stored core grows by its path, and the link's model must rebuild paths |
+| Both vouchers do | 90 bytes, or 14% | The first voucher is the camp's hub, which seals about one segment a pass. A vehicle would have to be first, so segments would cross the first pass whole again |
+| A later core's signatures cover its stream's earlier cores | Little | A pass seldom has two cores of one stream, and a cut contact would leave cores that nobody can verify |
+| One BLS signature for both | 80 bytes, or 12% | A second key in every certificate |
+
+Each of them changes a signed format, so each needs a new wire version.
