@@ -61,3 +61,9 @@ A restart forgets the wait on a shelter or a vehicle, which then places the writ
 
 `--migrate` misses its targets of 1.15 and 24 hours. An update there still costs twice what it does in `fork`. That run was not traced after the last change.
 A posted phone's write gets at least two positions by design, [one in each district](bugs/posted-phones-write-is-placed-twice.md), and a crew there is posted every day.
+Its check also fails: [some writes stay unmarked](bugs/busy-camps-writes-stay-unmarked.md), and 1,052 records are not whole at three shelters by the end.
+
+## Tests
+
+`crew-goes-home`, `crew-on-the-road` and `carried-writes-wait-for-names` are stories in `crates/lab/tests/stories/editions`. Each ends in a short pass that must carry a name, and each failed on a build without its change.
+The last one fails there for the size of the lists alone, so it does not isolate the order of carried writes.

@@ -94,4 +94,4 @@ The signatures are the one large part that is not news. None of these ways to sh
 | A later core's signatures cover its stream's earlier cores | Little | A pass seldom has two cores of one stream, and a cut contact would leave cores that nobody can verify |
 | One BLS signature for both | 80 bytes, or 12% | A second key in every certificate |
 
-Each of them changes a signed format, so each needs a new wire version.
+Each of them changes how a core is signed, which every later release must now keep for its older peers.
