@@ -100,3 +100,8 @@ A core's signed past is also shortened against the streams and writers that the 
 - A sender codes every segment for each peer, at about 12 microseconds an update, where it used to send a ready delta. Workers do that for all but the first few hundred updates of a run.
 - Simulated senders cannot share that work, though their receivers are spared theirs. It grows with updates times devices, so it matters for the 21-day province.
 - A model takes up to 2 MB on a phone and 12 MB elsewhere. `sync/deltas.rs` bounds how many links have one, and how many are kept.
+
+## Tests
+
+`crates/lab/tests/lab/full_passes.rs` has seeded worlds in which a name must cross a short pass, among contacts that are cut at any byte and devices that crash.
+Every seed failed on a temporary build with its mechanism switched off: deltas, keeping every pair's model, or [cores first](cores-first.md). The shorter past has only unit tests.
