@@ -228,6 +228,22 @@ mod tests {
     }
 
     #[test]
+    fn a_lone_phones_waiting_writes_all_get_positions_when_it_finds_a_hub() {
+        const WRITER: usize = 2;
+        let mut bed = Testbed::divided(&[(Handheld, Some(0)), (Shelter, Some(0)), (Handheld, Some(1))]);
+        bed.create(WRITER, json!({"status": "missing"}));
+        bed.meet(HUB, WRITER);
+        let writes = Vec::from_iter((0..FEW_WRITES).map(|age| bed.create(WRITER, json!({"age": age}))));
+        let writer = bed.devices.pop().unwrap();
+        for &id in &writes {
+            bed.devices[PHONE].take_waiting(LOCAL, writer.outbox.handed(&*writer.cx.disk, id).unwrap()).unwrap();
+        }
+        bed.gather();
+        bed.wait(Millis::minutes(3));
+        assert!(writes.iter().all(|&id| bed.devices[HUB].log.heads().has(id)));
+    }
+
+    #[test]
     fn holders_take_different_turns() {
         let turns = BTreeSet::from_iter((1..=8).map(|device| turn_of(DeviceId(device), Millis(0))));
         assert!(turns.len() > 4, "{turns:?}");
