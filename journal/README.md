@@ -100,6 +100,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Deriving standing searches from the reports](standing-searches.md)
 - [A stolen publisher cannot hide an edition](stolen-publisher.md)
 - [The storage engine](storage-engine.md)
+- [Strays, and where `--draft`'s bytes went](strays.md)
 - [The log: streams of hubs, sealed into slices](streams-and-slices.md)
 - [The lab: one engine, with a clock for each camp](the-lab.md)
 - [The whole province, and the last full-size runs](the-whole-province.md)

@@ -1,13 +1,14 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-947 are fixed and 48 are open. A fix has been tried for 27 of the open ones, which are marked "tried" or "partly fixed".
+947 are fixed and 49 are open. A fix has been tried for 27 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
 - [A phone whose own records have outgrown its disk cannot read its edit of another](blind-edit-exception-is-wider.md) (tried)
 - [Beyond fixed bounds, a past or a record can no longer be named exactly](bounds-on-exact-pasts.md) (tried)
 - [A burst of text that does not compress is late to three disks on a slow radio](burst-outruns-a-slow-radio.md)
+- [Writes stay unmarked when a crew and half the load move every day](busy-camps-writes-stay-unmarked.md)
 - [Phones and vehicles drop fetched texts and logged editions without receipts](cached-copies-go-without-receipts.md)
 - [A change to a draft that 0.2.0 accepted is not called late](change-after-an-old-acceptance-is-not-late.md)
 - [A camp of 200 that loses its laptop under a backlog takes many minutes to recover](crowd-loses-its-laptop-under-a-backlog.md)
