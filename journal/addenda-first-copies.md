@@ -55,6 +55,7 @@ Each figure is one simulated run, with the primed coder. Steps 1 to 4 are measur
 | `basin`: pushed, MB | 1,005 | not run | 834 |
 
 The hours late to find a name moved by less than 0.3 in all of these. Step 5 cost the untidy runs some records, and we did not trace why.
+With step 6, and other changes to placing writes, seed 73 ended with 723 records not whole, and seed 1 with 1,116.
 
 ## Whether 336 hours are enough
 
