@@ -56,3 +56,15 @@ It extends only creates, and the docs tell a later release to name an edit's ext
 Writing samples of 139 kinds of message by hand would miss nested variants, and recording real traffic would miss the rare messages. The `golden` crate is a deserializer that draws values at random, and keeps those that
 reach a new struct or variant. Bytes alone do not show two integers changing places, so each sample is kept below the names of its fields. Signed values are made with fixed keys and are only verified, because the output
 of the compressor may change with its library.
+
+## What was checked
+
+| check | result |
+| --- | --- |
+| `creek` on real processes of two builds, beside a control | The same time to find, and both pass `check`. [docs/upgrading.md](../docs/upgrading.md#rehearsing-an-upgrade) has the figures |
+| `hostile --mixed-versions`: 150 worlds with `--erasures`, 40 with `--harsh`, 40 with `--patchy`, and 16 with `--districts --thin-links` | None broke a promise |
+| `mixed-versions.story`, with links that refuse another version as they used to | It breaks six clauses |
+| The golden bytes, with two one-byte fields of `Offer` exchanged, and with a signature's purpose changed | Each fails its test |
+| Three plain processes of two builds, over TCP and by drive | The older ones find the newer one's sighting, and ask for an upgrade |
+
+The first sampler drew 40,000 messages by chance alone, and missed three variants that lie four enums deep. It now repeats a draw with each variant that the draw passed by.
