@@ -54,6 +54,28 @@ fn two_hundred_phones_that_return_together_to_a_camp_with_no_laptop_agree_on_one
     assert_eq!((hubs(&phones), linked_as_hubs(&phones)), (1, 0));
 }
 
+/// The keepers have every bundle already, so the laptop's copy is the last that each write needs.
+#[test]
+fn a_crowd_hears_at_once_that_a_laptop_which_has_come_back_holds_its_writes() {
+    let phones: Vec<_> = (0..PHONES).map(|n| format!("h{n}")).collect();
+    let edits = format!("repeat {PHONES}\nedit h$ r$ quantity+=1\nend\nwait 100ms\n").repeat(20);
+    let story = format!(
+        "charged\nradio 250KB\nlatency 5ms\ncamp north s0 {}\nwait 2m
+         repeat {PHONES}\nmove h$\nend\nwait 50s
+         repeat {PHONES}\ncreate h$ r$ sighting name=Guest_$ status=alive\nend\nwait 1s\n{edits}wait 7s
+         repeat {PHONES}\nmove h$ north\nend\npower s0 2m\nwait 5m",
+        phones.join(" ")
+    );
+    let mut valley = story.parse::<Story>().unwrap().begin(&Simulator).unwrap();
+    valley.run_until(Time::minutes(5) + Time::seconds(1)).unwrap();
+    while status(&mut valley, "s0").neighbours.len() < PHONES {
+        assert!(valley.now() < Time::minutes(7), "the crowd has not joined its laptop");
+        valley.run_until(valley.now() + Time::seconds(1)).unwrap();
+    }
+    valley.run_until(valley.now() + Time::seconds(20)).unwrap();
+    assert_eq!(phones.iter().map(|phone| status(&mut valley, phone).uncustodied).sum::<u64>(), 0);
+}
+
 #[test]
 #[should_panic(expected = "their writes are late")]
 fn known_bug_two_hundred_long_sightings_that_return_together_are_custodied_in_two_minutes() {
