@@ -1,5 +1,6 @@
 //! The `floodline` program, run as a person would run it.
 
+mod access_log;
 mod alarms;
 mod backups;
 mod bad_input;
@@ -20,6 +21,7 @@ mod photos;
 #[path = "../../../lab/tests/desk/ports.rs"]
 mod ports;
 mod records;
+mod roles;
 mod roll_out;
 mod rulings;
 mod running;

@@ -7,6 +7,7 @@ mod freight;
 mod keys;
 mod locked;
 mod metrics;
+mod permissions;
 mod photos;
 mod reply;
 mod request;
@@ -24,10 +25,11 @@ use axum::routing::get;
 use axum::{Json, Router};
 use tokio::net::TcpListener;
 
-pub use self::access::{Access, Denied, bearer_token, require_token};
+pub use self::access::{Access, Bearer, Denied, authorise, bearer_token, require_token};
 pub use self::connections::serve_connections;
 pub use self::description::openapi;
 pub use self::locked::wait_for_key;
+pub use self::permissions::permission_for;
 use self::reply::Problem;
 use crate::{Config, Handle, StartError};
 
@@ -64,6 +66,7 @@ pub fn serve(
     let (address, listener) = adopted.map_err(StartError::listening(config.api, "api"))?;
 
     let api = Router::new().nest("/v1", routes::v1()).route("/metrics", get(metrics::metrics));
+    let api = api.route_layer(from_fn_with_state(handle.clone(), access::log_use));
     let api = guarded(api, config, handle.access.clone());
     let api = api.route("/openapi.json", get(async || Json(openapi()))).layer(DefaultBodyLimit::max(MAX_BODY_BYTES));
     let gate = locked::Gate { keyring: handle.keyring.clone(), pages: locked_pages };
