@@ -122,7 +122,9 @@ def trial(options: argparse.Namespace, folder: Path, running: contextlib.ExitSta
             hubs = [f"{it['name']}: {it['duty']}, {len(it['neighbours'])} links, {it['entries']} entries"
                     for it in [busiest, *([laptop.ask()] if laptop else [])]]  # fmt: skip
             spent = sum(it.cpu_seconds() for it in phones) - cpu
-            print(f"{now:4.0f} s: {waiting} not custodied, {dict(duties)}, phones' CPU {spent:.0f} s |", *hubs, sep="  ")
+            print(
+                f"{now:4.0f} s: {waiting} not custodied, {dict(duties)}, phones' CPU {spent:.0f} s |", *hubs, sep="  "
+            )
             if waiting == 0 and laptop and laptop.ask()["entries"] >= writes:
                 shown = [laptop.ask(f"/v1/records/{stock}")["fields"]["quantity"][0]["value"] for stock, _ in stocks]
                 if shown != [left for _, left in stocks]:

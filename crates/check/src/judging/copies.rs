@@ -3,7 +3,7 @@
 //! A row with thousands of writes reaches thousands of disks. So this notes who has each row, and works out a write's
 //! holders from its few rows only when it is asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
@@ -204,6 +204,12 @@ impl Copies {
 
     pub fn summary_holders(&self, number: WriteNo) -> impl Iterator<Item = DeviceId> + Clone {
         self.having(number, SUMMARY | IN_EDITION)
+    }
+
+    /// Whether any of the `summary_holders` is among those devices. It is far quicker than listing them in order.
+    pub fn has_summary_among(&self, number: WriteNo, devices: &BTreeSet<DeviceId>) -> bool {
+        let mut holders = self.rows_with(number, SUMMARY | IN_EDITION).flat_map(|(holders, _)| holders.keys());
+        holders.any(|(_, holder)| devices.contains(holder))
     }
 
     /// Those who have the summary, or would but for the loss of their disk.

@@ -88,7 +88,7 @@ impl<'h> Judge<'h> {
         }
         let members: BTreeSet<_> = self.history.device_ids().filter(|&id| self.are_connected(device, id)).collect();
         !self.pasts.stranded[number]
-            && self.copies.summary_holders(number).any(|holder| members.contains(&holder))
+            && self.copies.has_summary_among(number, &members)
             && !self.cut_off_from(&members)[number]
     }
 
@@ -188,8 +188,8 @@ impl<'h> Judge<'h> {
         let away = self.history.device_ids().filter(|id| !members.contains(id) && !self.losses.contains(id));
         let is_covered = self.losses.len() + away.count() <= LOSSES_COVERED;
         let is_beyond = |earlier| {
-            let carriers = self.carriers(earlier).map(|(carrier, _)| carrier);
-            !self.copies.summary_holders(earlier).chain(carriers).any(|holder| members.contains(&holder))
+            !self.copies.has_summary_among(earlier, members)
+                && !self.carriers(earlier).any(|(carrier, _)| members.contains(&carrier))
         };
         let is_unmarked = |&number: &WriteNo| self.holders.stages[number] == Stage::Saved;
         let held_back: BTreeSet<_> = self.repairs.held_back(is_beyond).filter(is_unmarked).collect();

@@ -125,7 +125,9 @@ impl Pasts {
 
     /// For each write, whether it depends, however indirectly, on one that is `frail`.
     pub fn resting_on(&self, frail: impl Fn(WriteNo) -> bool) -> Vec<bool> {
-        let mut resting = vec![false; self.depends_on.len()];
+        // Many writes depend directly on the same one, and `frail` searches the disks.
+        let (mut resting, mut known) = (vec![false; self.depends_on.len()], vec![None; self.depends_on.len()]);
+        let mut frail = |number: WriteNo| *known[number].get_or_insert_with(|| frail(number));
         for (number, direct) in self.depends_on.iter().enumerate() {
             resting[number] = direct.iter().any(|&(earlier, _)| resting[earlier] || frail(earlier));
         }
