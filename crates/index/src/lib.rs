@@ -549,8 +549,9 @@ impl Index {
         id: RecordId,
         fields: &BTreeSet<String>,
     ) -> BTreeMap<String, (Option<Record>, bool)> {
-        let alike =
-            |whole: Option<Record>| fields.iter().map(|field| (field.clone(), (whole.clone(), false))).collect();
+        let alike = |whole: Option<Record>| {
+            fields.iter().cloned().zip(std::iter::repeat_n((whole, false), fields.len())).collect()
+        };
         let cut = |excerpt: Excerpt| {
             let all_fields = excerpt.field_count();
             if !self.is_complete() {
@@ -600,7 +601,7 @@ impl Index {
 /// What a search first asks the name index for.
 fn first_round(search: &Search) -> Query {
     let limit = search.limit.clamp(1, MAX_RESULTS) as usize * 3 / 2 + 8;
-    Query { name: search.name.clone(), limit, min_score: search.min_score }
+    Query { name: search.name.clone(), limit, min_score: search.min_score, only_agreeing: search.only_agreeing }
 }
 
 /// Whether a search lists this name, which the field has had at some time.
