@@ -91,11 +91,11 @@ Over that whole run, coding and decoding segments and cores was 12%. Near hour 1
 | `exports::unsettled` | 7% |
 | `pledged_volumes` | 5% |
 
-The next step is to keep each bundle's standing in the store, and change it when a receipt does.
+[Receipts have since been indexed](indexing-receipts.md), and the run has been played to its end.
 
 ## What is still so
 
-- [A camp of 200 that loses its laptop in the middle of a backlog](bugs/crowd-loses-its-laptop-under-a-backlog.md) can take many minutes.
+- [A camp of 200 that loses its laptop in the middle of a backlog](bugs/crowd-loses-its-laptop-under-a-backlog.md) can take three minutes.
 - When late news frees 24,000 writes of 50 phones and the laptop then hangs for 12 seconds, they were custodied after 256 seconds, and a local sighting took over 2 minutes.
   That was one run at a load of 100 to 220, and the cause has not been traced.
 - A held-back write that depends on another writer's is said to wait for all that that writer's held-back writes wait for, even its later ones.
