@@ -3,7 +3,7 @@
 ## The problem
 
 `fork --migrate` was said never to finish. It does: at `f9cbe280` it took 3,630 CPU seconds on an idle machine, against a target of 1,500. An earlier profile had `offers_for` at 28%,
-so we expected one more queue of what is due to be the answer. We sampled the run at five points up to hour 138, and the whole of a smaller one (`--updates-per-day 5000 --records 1000 --pass-kbps 12`).
+so we expected one more queue of what is due to be the answer. We sampled the run at several points up to hour 138, and the whole of a smaller one (`--updates-per-day 5000 --records 1000 --pass-kbps 12`).
 
 | share of the samples at `f9cbe280` | hour 138 | the smaller run |
 | --- | --- | --- |
