@@ -55,6 +55,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [What a handheld holds](hubs-keepers-and-pockets.md)
 - [Imports that do not guess](imports-that-do-not-guess.md)
 - [Folding summaries into the index](index-in-steps.md)
+- [Indexing receipts, and other walks of a backlog](indexing-receipts.md)
 - [Lasting copies across a border](lasting-across-borders.md)
 - [The replica's lower layers as crates](layers-as-crates.md)
 - [Reading back an edit, with no hub](loans.md)

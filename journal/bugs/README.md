@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-947 are fixed and 49 are open. A fix has been tried for 27 of the open ones, which are marked "tried" or "partly fixed".
+947 are fixed and 49 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -11,7 +11,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Writes stay unmarked when a crew and half the load move every day](busy-camps-writes-stay-unmarked.md)
 - [Phones and vehicles drop fetched texts and logged editions without receipts](cached-copies-go-without-receipts.md)
 - [A change to a draft that 0.2.0 accepted is not called late](change-after-an-old-acceptance-is-not-late.md)
-- [A camp of 200 that loses its laptop under a backlog takes many minutes to recover](crowd-loses-its-laptop-under-a-backlog.md)
+- [A camp of 200 that loses its laptop under a backlog takes minutes to recover](crowd-loses-its-laptop-under-a-backlog.md) (partly fixed)
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
 - [A false claim can make a phone's copy of a busy record differ](false-claim-without-advice.md) (tried)
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
