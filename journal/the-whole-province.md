@@ -35,3 +35,31 @@ That is real work, which the bytes on each link depend on, so the simulator cann
 At `f9cbe280`, `basin --faults` with pooled indexes found everything that could be found, at 1.120 times the limit, but `check` reported one record that differed and 59 writes with no mark.
 The cases that it printed are in the camp `v9c22`. The scenario destroys its only vehicle at hour 46, and no other ever comes. Two phones had walked in with newer versions than its shelter will ever get,
 so they differ from it, and their edits wait for a past that cannot arrive. The printed write is on six disks. The checker does not know of a partition that never heals, and we have not given it that excuse.
+
+The same two clauses broke, for as many cases, at `11d7417a`.
+
+## All 21 days at a fifth of the load were stopped too
+
+`province --faults --records 200000 --updates-per-day 200000`, pooled, at `cef0ae3a`, reached hour 262 of 816 in 30 minutes on 36 machines, with 296,000 CPU seconds and 863 GB.
+We expected its hours to get cheaper after the peak, and they stayed at 7 to 9 seconds. It would have needed another hour, and its fullest host had 29 of 32 GB, so we stopped it.
+Its profile at hour 250 was flat, with no function over 3%. The trunk road's host was idle for 55% of the time, and in one sample of 10 seconds the hosts used from 0.3 to 7.8 of their 8 cores.
+So at a light load the cost follows the contacts and the number of segments, and not the updates, and the hosts mostly wait for each other. **No run has yet played the 21 days.**
+
+## Hostile worlds
+
+5,000 worlds from new seeds were played at `11d7417a`, from seed 77,010,000 on, with 10,000 seeds between the rows.
+
+| flags | worlds | broke a clause |
+| --- | --- | --- |
+| None | 1,800 | 0 |
+| `--patchy` | 500 | 0 |
+| `--harsh` | 500 | 2: `Eviction` in 77030227, and `Running` in 77030179. Both also break at `f9cbe280` |
+| `--tiny-disks` | 300 | 0 |
+| `--erasures` | 400 | 0 |
+| `--mixed-versions` | 400 | 0 |
+| `--districts` | 500 | 1: `Custodied` in 77070365 |
+| `--districts --large` | 200 | 0 |
+| `--districts --headquarters` | 240 | 1: `Eviction` in 77090117 |
+| `--districts --mixed-versions --erasures` | 160 | 1: `Custodied` in 77100150 |
+
+None of them lost a write. [The index of bugs](bugs/README.md) has each cause.
