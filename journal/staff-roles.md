@@ -27,6 +27,8 @@ The first idea was to blank the place wherever it is printed. Reading the pages 
 
 So a volunteer has few routes, and those that show people drop whole persons in `pages/screened.rs`, before any filter. The rule is the kiosk's `Screen`. A volunteer's page for a person is a separate short one with no free text, so that a field which is added later stays hidden.
 
+The first version screened only marks. An independent test imported a guest with the note "her husband is dangerous": the kiosk held her place back until somebody read that, but a volunteer was shown the place and not the note. Uncleared text now hides a person from volunteers too.
+
 Unlike the kiosk, a search tells a volunteer that a caseworker is needed. Silence would have them tell a real family "no match". The price is that a volunteer can learn that a name is protected.
 
 ## A volunteer's password does not unlock the folder

@@ -286,15 +286,19 @@ pub async fn cautions(device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> 
 }
 
 /// Those of these entries whose pages could tell where a protected person is: the entries that the kiosk would withhold,
-/// and those of anybody who has a marked name in one of their places. It fails if this device may lack a mark.
+/// and those of anybody who has a marked name in one of their places, or imported text that nobody has read, which may
+/// ask for a mark. It fails if this device may lack a mark.
 pub async fn revealing(device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> Outcome<BTreeSet<EntryId>> {
     let mut screen = Screen::default();
     graph.look_up(device, ids.iter().cloned().collect()).await?;
     let mut revealing = screen.withheld(device, graph, ids.clone()).await?;
     let mut places = BTreeMap::<String, Vec<EntryId>>::new();
     for id in &ids {
-        let entries = graph.possibly(id).into_iter().filter_map(|id| graph.get(id));
-        for place in entries.flat_map(|entry| &entry.places) {
+        let entries = Vec::from_iter(graph.possibly(id).into_iter().filter_map(|id| graph.get(id)));
+        if entries.iter().any(|entry| entry.wait > Wait::Nothing && !entry.expired) {
+            revealing.insert(id.clone());
+        }
+        for place in entries.into_iter().flat_map(|entry| &entry.places) {
             places.entry(place.to_string()).or_default().push(id.clone());
         }
     }

@@ -303,3 +303,20 @@ fn a_familys_slip_has_only_what_they_said_and_does_not_show_that_somebody_is_pro
         assert!(volunteer.ask(&format!("GET {path}"), "").starts_with("HTTP/1.1 404"), "{path}");
     }
 }
+
+#[test]
+fn a_volunteer_is_not_shown_somebody_whose_imported_note_nobody_has_read() {
+    let site = Site::staffed(&[]);
+    let volunteer = site.sign_in("desk", "volunteer");
+    let sheet = "place,name,age,notes\nRefuge,Fatima Noor,30,her husband is dangerous\nRefuge,Bo Lind,40,\n";
+    std::fs::write(site.path("guests.csv"), sheet).unwrap();
+    site.run("desk", "import rosters guests.csv");
+    let found = volunteer.page("/?q=Fatima+Noor");
+    assert!(found.contains("Fetch a caseworker") && !found.contains("Refuge"), "{found}");
+    let roster = volunteer.page("/rosters").split('"').find(|it| it.starts_with("/rosters/")).unwrap().to_owned();
+    assert!(volunteer.page(&roster).contains("Bo Lind") && !volunteer.page(&roster).contains("Fatima"));
+
+    let waiting: serde_json::Value = serde_json::from_str(&site.page("desk", "/unread/imports")).unwrap();
+    site.run("desk", &format!("clear {}", waiting[0]["import"]));
+    assert!(volunteer.page("/?q=Fatima+Noor").contains("Refuge"));
+}
