@@ -55,6 +55,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [What a handheld holds](hubs-keepers-and-pockets.md)
 - [Imports that do not guess](imports-that-do-not-guess.md)
 - [Folding summaries into the index](index-in-steps.md)
+- [Indexing receipts, and other walks of a backlog](indexing-receipts.md)
 - [Lasting copies across a border](lasting-across-borders.md)
 - [The replica's lower layers as crates](layers-as-crates.md)
 - [Reading back an edit, with no hub](loans.md)
@@ -95,10 +96,12 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Simulating a province](simulating-a-province.md)
 - [Small and full phones at a border](small-devices-at-borders.md)
 - [Sorting a list as a whole](sorted-lists.md)
+- [Staff's own browsers](staff-browsers.md)
 - [Roles for staff](staff-roles.md)
 - [Deriving standing searches from the reports](standing-searches.md)
 - [A stolen publisher cannot hide an edition](stolen-publisher.md)
 - [The storage engine](storage-engine.md)
+- [Strays, and where `--draft`'s bytes went](strays.md)
 - [The log: streams of hubs, sealed into slices](streams-and-slices.md)
 - [The lab: one engine, with a clock for each camp](the-lab.md)
 - [The whole province, and the last full-size runs](the-whole-province.md)

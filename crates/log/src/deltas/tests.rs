@@ -220,3 +220,20 @@ fn a_model_starts_afresh_if_either_end_has_lost_it_or_it_was_not_worth_keeping()
         assert_eq!([2, 0].map(|index| link.carry(&segments[index], false).is_some()), [false, true]);
     }
 }
+
+#[test]
+fn golden_deltas_keep_their_layout_and_are_still_restored() {
+    floodline_golden::assert_layout::<Delta>("delta");
+    floodline_golden::assert_layout::<model::Abridged>("delta-abridged");
+    let send = || {
+        let [primer, later @ ..]: [_; 3] = segments().try_into().unwrap();
+        let mut link = primed(Checks::default(), &primer);
+        (primer, later.map(|segment| (link.delta_of(&segment), segment)))
+    };
+    for (primer, later) in floodline_golden::recorded_value("deltas", send) {
+        let link = primed(Checks::default(), &primer);
+        for (delta, (span, stored)) in later {
+            assert_eq!(link.restore(span, &delta), Some(stored));
+        }
+    }
+}
