@@ -381,7 +381,7 @@ impl Replica {
             &self.gossip,
             self.log_holes.sound_vector(&self.log),
         );
-        self.transit.review_custody(&elsewhere);
+        self.transit.review_custody(&elsewhere.beside(&self.log, &self.sheltered));
         let resumed = if self.has_cache() { None } else { repair::RecentChanges::resume(&*self.cx.disk, &self.log) };
         self.recent_changes = resumed.unwrap_or_else(|| repair::RecentChanges::starting_at(self.local().frontier()));
         self.review_damaged_cache();

@@ -335,6 +335,9 @@ impl Replica {
             let piece = decode::<Piece>(&piece.0);
             if let Some(Piece::Notice(notice)) = &piece {
                 self.admit_author(notice);
+                if matches!(notice.pin, (Topic::Holdings(_), author) if author == self.me.device) {
+                    self.take_own_receipt_from_drive(notice);
+                }
             }
             if let Some(Piece::Segment(span, bytes)) = &piece
                 && self.log.floor().has(*span)

@@ -539,7 +539,7 @@ impl Replica {
             }
             let elsewhere =
                 Elsewhere::new(self.me.device, &self.membership, &self.gossip, self.log_holes.sound_vector(&self.log));
-            self.transit.review_custody(&elsewhere);
+            self.transit.review_custody(&elsewhere.beside(&self.log, &self.sheltered));
             let (gossip, membership, waiting) =
                 (&self.gossip, &self.membership, Vec::from_iter(self.transit.needs.peers()));
             let has_arrived = |body_range| !is_due_somewhere(body_range, gossip, membership, &waiting);
@@ -846,7 +846,8 @@ impl Replica {
         {
             // The receipts that have just come may make room for more.
             let logged = self.log_holes.sound_vector(&self.log);
-            self.transit.review_custody(&Elsewhere::new(self.me.device, &self.membership, &self.gossip, logged));
+            let elsewhere = Elsewhere::new(self.me.device, &self.membership, &self.gossip, logged);
+            self.transit.review_custody(&elsewhere.beside(&self.log, &self.sheltered));
             let allowance = self.budget().for_transit().total;
             if let Some(mut request) = self.transit.request(source, &self.log, allowance, self.cx.now) {
                 let partial = self.partials.segments(Load::Relayed).into_iter();

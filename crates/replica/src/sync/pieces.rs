@@ -222,7 +222,8 @@ impl Replica {
                     &self.membership,
                     &self.gossip,
                     self.log_holes.sound_vector(&self.log),
-                );
+                )
+                .beside(&self.log, &self.sheltered);
                 if !self.exchanges[&id].has_refused_to_relay
                     && !self.transit.put_segment(&mut self.cx, (span, &incoming.bytes), source, &elsewhere, room)
                 {

@@ -646,7 +646,8 @@ impl Replica {
             // What has crossed the radio once need not be fetched again for the peers that wait for it.
             if self.transit.awaits(segment, source, &self.log) {
                 let (room, logged) = (self.budget().for_transit(), self.log_holes.sound_vector(&self.log));
-                let elsewhere = Elsewhere::new(self.me.device, &self.membership, &self.gossip, logged);
+                let elsewhere = Elsewhere::new(self.me.device, &self.membership, &self.gossip, logged)
+                    .beside(&self.log, &self.sheltered);
                 self.transit.put_segment(&mut self.cx, (segment.span, bytes), source, &elsewhere, room);
             }
         }

@@ -184,6 +184,24 @@ fn a_bundle_that_takes_all_the_room_does_not_keep_out_a_segment() {
 }
 
 #[test]
+fn a_segment_that_the_log_has_passed_over_stays_until_a_shelter_has_it() {
+    let mut carrier = Carrier::among(1);
+    let stream = Stream(Writer { device: carrier.id(PHONE), incarnation: 0 });
+    let span = Span { stream, first: 1, last: 1 };
+    let (logged, log, sheltered) =
+        (VersionVector::from_iter([(span.stream, span.last)]), Log::default(), Default::default());
+    let pinned = |carrier: &mut Carrier| {
+        let elsewhere = Elsewhere::new(carrier.id(0), &carrier.membership, &carrier.gossip, &logged);
+        carrier.transit.review_custody(&elsewhere.beside(&log, &sheltered));
+        carrier.transit.pinned_bytes()
+    };
+    assert!(carrier.offer_segment(span));
+    assert_eq!(pinned(&mut carrier), 100);
+    carrier.hear_receipt(SHELTERS[0], BodyRange { lane: Lane::Creates, span });
+    assert_eq!(pinned(&mut carrier), 0);
+}
+
+#[test]
 fn a_segment_in_memory_stays_until_three_other_devices_have_it() {
     let mut carrier = Carrier::on_a_border();
     carrier.transit.allow_in_memory(100);

@@ -13,8 +13,9 @@ use crate::custody::anchor::{Anchor, Anchors};
 use crate::custody::copies::Reached;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::release::{Grounds, Release, permit};
+use crate::custody::sheltered::Sheltered;
 use crate::gossip::state::{Content, GossipState, Topic};
-use crate::log::{Form, Sealed};
+use crate::log::{Form, Log, Sealed};
 use crate::membership::Membership;
 use crate::version::{Span, VersionVector};
 
@@ -63,14 +64,21 @@ pub(crate) struct Elsewhere<'a> {
     me: DeviceId,
     pub(super) membership: &'a Membership,
     gossip: &'a GossipState,
-    /// The positions that this device's own log has, or has let go of because they were safe.
+    /// The positions that this device's own log has, or does without because three other disks have them.
     logged: &'a VersionVector,
+    /// The log itself, and what three shelters have of it.
+    log: Option<(&'a Log, &'a Sheltered)>,
     anchors: OnceCell<Anchors>,
 }
 
 impl<'a> Elsewhere<'a> {
     pub fn new(me: DeviceId, membership: &'a Membership, gossip: &'a GossipState, logged: &'a VersionVector) -> Self {
-        Self { me, membership, gossip, logged, anchors: OnceCell::new() }
+        Self { me, membership, gossip, logged, log: None, anchors: OnceCell::new() }
+    }
+
+    /// Lets the device's own log free a segment in transit.
+    pub fn beside(self, log: &'a Log, sheltered: &'a Sheltered) -> Self {
+        Self { log: Some((log, sheltered)), ..self }
     }
 
     pub fn retention_of_bundle(&self, body_range: BodyRange) -> Retention {
@@ -109,17 +117,24 @@ impl<'a> Elsewhere<'a> {
     /// A core or an edition has an `origin`.
     pub(super) fn retention_of_segment(&self, span: Span, origin: Option<&Origin>, peers: &PeerLogs) -> Retention {
         let key = Key::Segment(span);
+        let met = || peers.0.iter().filter(move |(_, has)| has.has(span)).map(|(&device, _)| device);
+        let is_shelter = |device| self.membership.get(device).is_some_and(|it| it.role == Role::Shelter);
+        // A log also counts a segment that it has passed over, once any three others have it. None need be a shelter.
+        let is_here_or_at_a_shelter = || {
+            let mut holders = met().chain([self.membership.signer_of(span.stream)]).chain(self.segment_holders(span));
+            self.log.is_some_and(|(log, sheltered)| log.retains(span) || sheltered.has(span))
+                || holders.any(|holder| is_shelter(holder) && !self.membership.is_lost(holder))
+        };
         // In a divided fleet, a vector also counts segments that the log has never had, and that may be safe nowhere.
-        if self.logged.has(span) && !self.membership.is_divided() {
+        if self.logged.has(span) && !self.membership.is_divided() && is_here_or_at_a_shelter() {
             return Retention::of(permit(key, Grounds::Duplicate));
         }
-        let met = || peers.0.iter().filter(move |(_, has)| has.has(span)).map(|(&device, _)| device);
         let Some(Origin { vouchers, cut }) = origin else {
             // Any other device may have only the core.
             let has_it_whole = |&device: &DeviceId| {
-                let is_shelter = self.membership.get(device).is_some_and(|it| it.role == Role::Shelter);
                 let district = |device| self.membership.first_district(device);
-                !self.membership.is_divided() || (is_shelter && district(device) == district(span.stream.0.device))
+                !self.membership.is_divided()
+                    || (is_shelter(device) && district(device) == district(span.stream.0.device))
             };
             return Retention::of(self.release(key, self.segment_holders(span).chain(met().filter(has_it_whole))));
         };

@@ -1,5 +1,4 @@
-# fails: still calls it Saved
-# Only a drive joins the devices. Both vehicles are wiped, and then hold a write, which is never marked.
+# Only a drive joins the devices. Both vehicles are wiped, and then hold a write, which once was never marked.
 by-drive
 camp c0 s0
 camp c0 h0

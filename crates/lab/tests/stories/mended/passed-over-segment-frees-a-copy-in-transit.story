@@ -1,5 +1,4 @@
-# fails: Broken (Eviction)
-# The world of `hostile --harsh --from 77030227`, without its healing. h10 drops a segment in transit that no shelter has.
+# The world of `hostile --harsh --from 77030227`, without its healing. h10 once dropped a segment in transit that no shelter had.
 seed 77030227  # TwoLosses
 # [Nights, FewShelters]
 nights 16h 8h
