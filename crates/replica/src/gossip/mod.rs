@@ -150,6 +150,9 @@ impl Replica {
         } else if author == self.me.device && !matches!(content, Content::Extension) {
             // Two devices with one number would outbid each other for ever.
             if notice.is_signed_with(&self.me.signing_key) {
+                if let Content::Holdings(old) = &content {
+                    self.past.learn_of_past(&mut self.cx, self.me.role, &self.log, &old.ends());
+                }
                 self.outbid(topic, version, content);
             }
         } else if topic.is_about_the_membership()
@@ -175,30 +178,8 @@ impl Replica {
         self.fits(Use::Notice, notice.bytes() as u64) || self.gossip.bytes() + notice.bytes() <= MAX_UNSAVED_BYTES
     }
 
-    /// A drive has a receipt of this device's. If that is from a lost disk, others ignore any with a lower version.
-    /// The device does not wait for what the receipt names, since the drive may lack that, with nobody to bring it.
-    pub(crate) fn take_own_receipt_from_drive(&mut self, notice: &Notice) {
-        if notice.version > self.gossip.version(notice.pin)
-            && !self.is_read_only
-            && notice.is_signed_with(&self.me.signing_key)
-        {
-            self.outbid_receipt(notice.pin.0, notice.version);
-        }
-    }
-
-    fn outbid_receipt(&mut self, topic: Topic, version: u64) {
-        let pledged = self.pledged_volumes().into_iter().find(|&(volume, _)| Topic::Holdings(volume) == topic);
-        self.publish_above(version, topic, &pledged.unwrap_or_default().1);
-        if let Topic::Holdings(volume) = topic
-            && self.districts.is_divided()
-            && !self.gossip.is_retracted((topic, self.me.device), version)
-        {
-            self.publish_above(version, Topic::Retracted(volume), &());
-        }
-    }
-
     /// Others remember a notice of this device's that its disk does not. What is true now must replace it.
-    fn outbid(&mut self, topic: Topic, version: u64, remembered: Content) {
+    pub(crate) fn outbid(&mut self, topic: Topic, version: u64, remembered: Content) {
         match remembered {
             Content::Enrolled(old) => {
                 self.publish_above(version, topic, &self.gossip.certificates_with(self.me.device, old))
@@ -237,9 +218,15 @@ impl Replica {
                 self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
             }
             Content::Anchor(_) => self.publish_above(version, topic, &self.anchor()),
-            Content::Holdings(old) => {
-                self.past.learn_of_past(&mut self.cx, self.me.role, &self.log, &old.ends());
-                self.outbid_receipt(topic, version);
+            Content::Holdings(_) => {
+                let pledged = self.pledged_volumes().into_iter().find(|&(volume, _)| Topic::Holdings(volume) == topic);
+                self.publish_above(version, topic, &pledged.unwrap_or_default().1);
+                if let Topic::Holdings(volume) = topic
+                    && self.districts.is_divided()
+                    && !self.gossip.is_retracted((topic, self.me.device), version)
+                {
+                    self.publish_above(version, Topic::Retracted(volume), &());
+                }
             }
         }
     }

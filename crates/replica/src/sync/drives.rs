@@ -335,8 +335,14 @@ impl Replica {
             let piece = decode::<Piece>(&piece.0);
             if let Some(Piece::Notice(notice)) = &piece {
                 self.admit_author(notice);
-                if matches!(notice.pin, (Topic::Holdings(_), author) if author == self.me.device) {
-                    self.take_own_receipt_from_drive(notice);
+                // Others ignore its receipts while those are below one from a disk that it has lost.
+                if matches!(notice.pin, (Topic::Holdings(_), author) if author == self.me.device)
+                    && notice.version > self.gossip.version(notice.pin)
+                    && !self.is_read_only
+                    && notice.is_signed_with(&self.me.signing_key)
+                    && let Some(remembered) = notice.read()
+                {
+                    self.outbid(notice.pin.0, notice.version, remembered);
                 }
             }
             if let Some(Piece::Segment(span, bytes)) = &piece
