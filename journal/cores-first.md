@@ -50,7 +50,7 @@ After both, cores to or from phones were 37% of the full passes, at 9.7 bytes an
 
 A receipt for a position used to imply that its holder had the earlier segments of its district whole. That was already false for a core that came home first, and is now often false.
 In a divided fleet, only receipts for a segment's own positions now let a device drop its whole copy. So an overloaded district's phones keep its segments until one bundle of each is at three shelters.
-That was not measured on `province`. A fleet with fewer than three shelters sends no cores first, because its anchors count a vector as a whole copy.
+That was not measured on `province`. A fleet with fewer than three shelters sends no cores first, because its anchors counted a vector as a whole copy. [That was not enough](bugs/a-core-in-an-anchor-counted-as-a-third-copy.md).
 
 ## Options
 

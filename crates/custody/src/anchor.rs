@@ -1,6 +1,7 @@
 //! What a device that is too full to take bodies says that it has, so that a writer's own copy can count as the third.
 
 use floodline_context::version::{HighWaterMarks, Position, VersionVector};
+use floodline_membership::Membership;
 use serde::{Deserialize, Serialize};
 
 use crate::holdings::{BodyRange, Holdings};
@@ -31,7 +32,8 @@ impl Anchor {
     }
 
     /// A write with no body is whole in its summary, though the device may have had no room even for an empty bundle.
-    pub fn holds(&self, has_body: bool, body_range: BodyRange) -> bool {
-        self.held.covers(body_range) || (!has_body && self.has_summary(body_range))
+    /// In a divided fleet the summary may be in a core, which lacks its writer's signature, so only `held` counts there.
+    pub fn holds(&self, membership: &Membership, has_body: bool, body_range: BodyRange) -> bool {
+        self.held.covers(body_range) || (!has_body && !membership.is_divided() && self.has_summary(body_range))
     }
 }

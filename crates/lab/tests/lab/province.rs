@@ -94,6 +94,16 @@ fn the_writes_of_a_fleets_only_laptop_gain_custody_among_small_phones() {
     assert_eq!(broken_in(&[], &[14_100]), []);
 }
 
+/// In each, a write has no body, and the only third device to have it is a full phone that has its core.
+#[test]
+fn a_core_on_a_full_phone_is_no_third_copy() {
+    let draw = Draw { districts: true, ..Draw::default() };
+    let worlds = [(77_070_365, draw), (77_100_150, Draw { mixed_versions: true, erasures: true, ..draw })];
+    worlds.into_par_iter().for_each(|(seed, draw)| {
+        assert_eq!(hostile::trial(seed..seed + 1, draw, || {}).unwrap().failures, Default::default());
+    });
+}
+
 #[test]
 fn a_posted_phones_status_always_names_the_news_that_it_waits_for() {
     assert_eq!(broken_in(&[13_112, 5_000_040, 5_000_548, 8_810_150], &[]), []);

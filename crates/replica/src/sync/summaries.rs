@@ -349,7 +349,7 @@ impl Replica {
         let mut sent = follow.vector.or_else(|| exchange.shared.vector.clone()).ok_or(Fault::OutOfTurn)?;
         exchange.has_holes = follow.log_holes;
         exchange.annexes.start(follow.cores)?;
-        // Among few shelters, a full device's anchor counts as a whole copy of what its vector has, so nothing goes as a core first.
+        // Among few shelters, the peer may be a write's third holder, which a core does not make it. So nothing goes as a core first.
         if exchange.ration.is_in_force() && !self.membership.has_few_shelters() {
             exchange.annexes.weigh_backlog(&self.log, &sent);
         }
