@@ -57,7 +57,7 @@ lint_rust() {
 }
 
 lint_scripts() {
-    local tools=target/python/bin scripts=(scripts/{protocol-counts,replica-methods,thin-link-trial} tools/{alert-load,crowd-failover,hub-failover,linkage-sets,shelter-load,splink-baseline,write-cost}.py tools/promise-check/*.py)
+    local tools=target/python/bin scripts=(scripts/{protocol-counts,replica-methods,thin-link-trial} tools/{alert-load,benchmark,crowd-failover,flash-wear,hub-failover,linkage-sets,shelter-load,splink-baseline,write-cost}.py tools/promise-check/*.py)
     [ -x $tools/mypy ] || { python3 -m venv target/python && $tools/pip install --quiet ruff==0.17.9 mypy==2.5.0; } || return
     $tools/ruff check --no-cache --line-length 120 "${scripts[@]}" &&
         $tools/mypy --strict --scripts-are-modules --cache-dir target/python/cache "${scripts[@]}" &&
