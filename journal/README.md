@@ -31,6 +31,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Finding each other, and noticing silence](discovery.md)
 - [Districts: what stays at home](districts.md)
 - [What a USB drive is](drives.md)
+- [Earlier figures of one device](earlier-device-figures.md)
 - [Earlier results in one valley](earlier-results.md)
 - [The bytes of an edition](edition-coding.md)
 - [Districts and editions](editions.md)
@@ -108,6 +109,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Thin links](thin-links.md)
 - [Three disks in two minutes](three-disks-in-two-minutes.md)
 - [One estimate of the time](time-estimate.md)
+- [Timing a release against the last one](timing-a-release.md)
 - [Copies in transit](transit.md)
 - [Writing from a stranger's phone](visitors.md)
 - [What a device waits for after a repair or a wipe](waiting-after-a-repair.md)
