@@ -140,3 +140,57 @@ A record edited 100,000 times stayed under 0.5 KB. Records now name [more of the
 So most are only leads, until their records are sent for. A search that rides out for an older name is back in 28.5 hours at the median, and within 36 at p95. All 127 came back, the last after 45.5.
 
 [Many machines](../docs/machines.md) and [the comparison with dtn7 and PouchDB](../docs/peers.md) have pages of their own. [The journal](old-against-new.md) compares these commits with the first baseline.
+
+## The results that 0.3.0 replaced
+
+### Several districts
+
+Each row is one simulated run of a glibc release build of `53852a6c`, on machines of 8 cores, with seed 1 unless it says otherwise. Hours late are the p95 of each find's own lateness.
+
+| scenario | find p95 over the limit | hours late | targets | open p95 | never found, opened | `check` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `fork` | 1.018 | 7.1 | 1.05, 12 | 0.86 | 0, 0 | Passes |
+| `fork`, seed 2 | **1.051** | **20.8** | 1.05, 12 | 0.87 | 0, 0 | Passes |
+| `fork`, seed 3 | **1.051** | **12.0** | 1.05, 12 | 0.96 | 0, **1** | **1 record is not whole** |
+| `fork --untidy` | 1.109 | **30.9** | 1.15, 24 | 0.98 | 0, 0 | **26% are not whole** |
+| `fork --untidy`, seed 73 | 1.012 | 14.8 | 1.15, 24 | 0.88 | 0, 0 | **22% are not whole** |
+| `fork --draft` | **1.637** | **81.6** | 1.15, 24 | 1.25 | 0, **10** | Not finished |
+| `basin`, 3,003 devices | **1.117** | **31.0** | 1.06, 20 | 0.90 | 0, 0 | Not finished |
+| `basin`, with `--index-one-in 20` | **1.113** | **30.7** | 1.06, 20 | 0.90 | 0, 0 | Passes |
+| `fork --linked 33` | 1.029 | 0.5 | 1.10, 8 | 0.82 | 0, 0 | Passes |
+| `fork --linked 10` | 1.010 | 0.2 | 1.10, 8 | 0.88 | 0, 0 | Passes |
+| `fork --linked 33 --dark 1 --relapse` | 1.029 | 5.5 | 12 hours | 0.85 | 0, 0 | Passes |
+
+- The column of "never" counts only probes that could have been found or opened in time.
+- A record that is "not whole" still lacks [a note from another district](../docs/known-issues.md#waits-that-may-not-end) at the end of the run, so it breaks `WholeAtThree`. No other clause is broken.
+- With [a headquarters](../docs/headquarters.md) that a third of the shelters reach, the p95 is 49 hours, against 84 with no links. If it is lost at hour 23, each district's p95 is no worse than with no links.
+- With `sim --charge-cpu`, `fork` gives the same 1.018 and 7.1 hours.
+- `fork` takes 1,400 CPU seconds, and `--draft` 3,700, where the targets are **500** and **1,500**. `fork --migrate` **does not finish** in useful time, and `basin` has not been run with other seeds or with `--faults`.
+
+The largest fleets were last run at `ba4e87d`, which sent editions in place of cores. **`basin` was quicker with editions,** at 1.099 and 27.1 hours, so these may be slower now. The 21 days of `province` have not been played.
+
+| scenario, at `ba4e87d` | find p95 over the limit | hours late | machines of 8 cores, and minutes |
+| --- | --- | --- | --- |
+| `basin-1000`, 991 real processes | 1.061 | 21.6 | 12, 16 |
+| `province-light`, 10,006 devices | 1.002 | 0.0 | 5, 15 |
+| `province --records 200000 --write-hours 48 --hours 384 --probe-hours 24 48`, 30,005 devices | 1.036 | 18.7 | 36, 28 |
+
+The journal shows [where the hours go](where-a-find-waits.md), and what each change gained: [cores](cores.md), [sending them first](cores-first.md) and [the coder](priming-the-coder.md). [scale.md](../docs/scale.md) has one real shelter and one phone under a province's load.
+
+### One valley
+
+Each row is one simulated run with seed 1.
+
+| scenario | commit | result | target |
+| --- | --- | --- | --- |
+| `valley`, 4,100 devices | `b73c6dc` | find p95 1.000 | 1.01 |
+| `valley-1000` | `3a28da2` | find p95 1.000 (48.3 h), open p95 0.73, and `check` passes | 1.01 |
+| The same run, with 12 threads on a shared machine | `3a28da2` | **7,220 CPU seconds and 18 GB**. Release 0.1.0 took about 5,000, on another machine | 1,600 and 10 GB |
+| `valley --records 4000 --write-hours 24 --hours 110 --probe-hours 6 24` | `587432a` | **15.8** bytes a flooded update, without pushed text | 15 |
+
+`valley-1000` has no result with `--sprawl` or `--storm`. [Earlier runs](earlier-results.md) covered more seeds, real processes, overloads and faults. They have not been repeated on this code.
+
+### Waiting families
+
+At `ba4e87d`, a waiting family has the whole sighting in **1.41** times the limit at p95 on `valley-1000 --waiting`, and **1.80** on `fork --waiting --hours 260`. The targets are 1.2 and 1.5.
+Each is one run of seed 1. [Full passes limit both](pushing-bodies.md#where-the-rest-of-the-wait-goes).

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-947 are fixed and 52 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
+947 are fixed and 53 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -26,6 +26,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md) (tried)
 - [With one or two shelters, a full truck stops carrying though phones have room](full-truck-stops-though-phones-have-room.md) (partly fixed)
 - [A modified hub can give its camp's phones false answers](hub-lies-to-its-camp.md)
+- [A large import delays other writes for seconds](import-delays-other-writes.md)
 - [A keeper that has pledged much of its disk refuses its own writes](keeper-has-no-room-for-its-own.md)
 - [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
 - [A sighting's mark waits for a subject that its writer never showed](mark-waits-for-a-subject-that-was-never-shown.md)
