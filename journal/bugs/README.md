@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-947 are fixed and 49 are open. A fix has been tried for 27 of the open ones, which are marked "tried" or "partly fixed".
+947 are fixed and 53 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -11,7 +11,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Writes stay unmarked when a crew and half the load move every day](busy-camps-writes-stay-unmarked.md)
 - [Phones and vehicles drop fetched texts and logged editions without receipts](cached-copies-go-without-receipts.md)
 - [A change to a draft that 0.2.0 accepted is not called late](change-after-an-old-acceptance-is-not-late.md)
-- [A camp of 200 that loses its laptop under a backlog takes many minutes to recover](crowd-loses-its-laptop-under-a-backlog.md)
+- [A camp of 200 that loses its laptop under a backlog takes minutes to recover](crowd-loses-its-laptop-under-a-backlog.md) (partly fixed)
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
 - [A false claim can make a phone's copy of a busy record differ](false-claim-without-advice.md) (tried)
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
@@ -26,6 +26,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md) (tried)
 - [With one or two shelters, a full truck stops carrying though phones have room](full-truck-stops-though-phones-have-room.md) (partly fixed)
 - [A modified hub can give its camp's phones false answers](hub-lies-to-its-camp.md)
+- [A large import delays other writes for seconds](import-delays-other-writes.md)
 - [A keeper that has pledged much of its disk refuses its own writes](keeper-has-no-room-for-its-own.md)
 - [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
 - [A sighting's mark waits for a subject that its writer never showed](mark-waits-for-a-subject-that-was-never-shown.md)
@@ -34,6 +35,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [No ruling undoes what a publisher and its witness have forged](no-ruling-undoes-a-forged-edition.md) (partly fixed)
 - [One record that needs advice holds up all of a phone's others](one-record-that-needs-advice-holds-up-a-phone.md)
 - [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md) (tried)
+- [A phone drops a segment in transit that no shelter has](passed-over-segment-frees-a-copy-in-transit.md)
+- [A phone drops another district's summary that no shelter has](phone-drops-a-foreign-summary-that-no-shelter-has.md)
 - [Phones had not left a hung hub after 45 seconds](phones-stay-with-a-hung-hub.md) (not reproduced)
 - [A posted phone's write is placed and published again](posted-phones-write-is-placed-twice.md)
 - [A record took over 99 hours to be whole at three shelters](record-is-days-late-to-three-shelters.md) (not reproduced)
@@ -52,6 +55,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A write stays on a truck once damage has taken its signature and the segment before it](whole-write-stays-on-a-damaged-truck.md) (partly fixed)
 - [A search costs more the wider the roster that it hits](wide-roster-slows-its-searches.md)
 - [A wiped laptop goes on refusing a session that had seen over about 250 writers](wiped-laptop-had-shown-too-many-writers.md)
+- [A write stays saved after vehicles are wiped, if only a drive joins them](wiped-vehicles-receipts-are-ignored-by-drive.md)
 - [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md) (partly fixed)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (partly fixed)
 
