@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-947 are fixed and 53 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
+948 are fixed and 53 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -79,6 +79,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 
 ## Fixed
 
+- [A core on a full phone was counted as the third copy of a write](a-core-in-an-anchor-counted-as-a-third-copy.md)
 - [A corrected alias was still a lead](a-corrected-alias-was-still-a-lead.md)
 - [A death is dated at `left` or `seen`, though its row has a later date of death](a-date-of-death-is-ignored.md)
 - [A doubt dropped the warning of a mark](a-doubt-dropped-the-warning-of-a-mark.md)
