@@ -150,6 +150,9 @@ impl Replica {
         } else if author == self.me.device && !matches!(content, Content::Extension) {
             // Two devices with one number would outbid each other for ever.
             if notice.is_signed_with(&self.me.signing_key) {
+                if let Content::Holdings(old) = &content {
+                    self.past.learn_of_past(&mut self.cx, self.me.role, &self.log, &old.ends());
+                }
                 self.outbid(topic, version, content);
             }
         } else if topic.is_about_the_membership()
@@ -176,7 +179,7 @@ impl Replica {
     }
 
     /// Others remember a notice of this device's that its disk does not. What is true now must replace it.
-    fn outbid(&mut self, topic: Topic, version: u64, remembered: Content) {
+    pub(crate) fn outbid(&mut self, topic: Topic, version: u64, remembered: Content) {
         match remembered {
             Content::Enrolled(old) => {
                 self.publish_above(version, topic, &self.gossip.certificates_with(self.me.device, old))
@@ -215,8 +218,7 @@ impl Replica {
                 self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
             }
             Content::Anchor(_) => self.publish_above(version, topic, &self.anchor()),
-            Content::Holdings(old) => {
-                self.past.learn_of_past(&mut self.cx, self.me.role, &self.log, &old.ends());
+            Content::Holdings(_) => {
                 let pledged = self.pledged_volumes().into_iter().find(|&(volume, _)| Topic::Holdings(volume) == topic);
                 self.publish_above(version, topic, &pledged.unwrap_or_default().1);
                 if let Topic::Holdings(volume) = topic
