@@ -993,6 +993,14 @@ This review is model-made, by reading. It covers the changes since `f9cbe280`. N
 | `a_shelter_asks_for_a_note_whose_addendum_was_lost` (`crates/replica/src/bodies/addenda_tests.rs`) skips 481 hours in place of 241 | AS STRICT. An addendum now lives for 480 hours, and the time in which the shelter must ask is the same |
 | `crates/lab/tests/desk/care.rs` checks two more pages | STRICTER |
 | `crates/replica/src/sync/transit/tests.rs`, `crates/replica/src/testbed.rs` and `crates/cli/tests/cli/scopes.rs` follow new signatures | AS STRICT |
+| `holdings_are_encoded_as_a_map_of_ranges_and_a_census_agrees_with_them` (`crates/custody/src/holdings.rs`) has lost its census, which has gone | STRICTER. `it_agrees_with_the_receipts_as_they_grow_and_shrink` checks the index that replaced it, for 150 devices in place of one |
+| `the_oldest_outlines_make_way` became `the_oldest_outlines_make_way_and_their_bodies_stay_longer` (`crates/log/src/outlines.rs`) | STRICTER. It keeps its assertion, and adds one |
+| `crates/replica/src/extensions/tests.rs` has a repair lose two tables in place of one | STRICTER |
+| `joined_by_a_holder_of`, in `crates/replica/src/hub/placed_elsewhere.rs`, lets the phone join first, and then puts the writes on its disk and sends their list by hand | **Slightly WEAKER** than its first form, with a new set-up and the same assertions. It no longer shows that a phone lists its strays when it joins. It also leaves out a phone that takes strays as its own hub, which may place some itself. That costs bytes, and loses nothing |
+| `crates/check/src/judging/copies.rs`, `crates/check/src/judging/ending.rs` and `crates/check/src/judging/past.rs` are made faster | AS STRICT. `has_summary_among` leaves out only the parts of lost disks, which `summary_holders` never asked for. `resting_on` remembers a pure function |
+| `crates/names/src/strangers.rs` and `crates/names/tests/finding.rs` run each query in two ways | STRICTER, but for one bound: the count of names that are passed over is doubled for both ways together, and not held for each |
+| `crates/cli/tests/cli/roles.rs` opens the pairing page to the public, and the family's slip to volunteers | AS STRICT. Both routes are new, and have tests of their own |
+| `in_own_network` has moved out of `crates/cli/tests/cli/site.rs`, and `check.sh` lints one more script | AS STRICT |
 
 The author of this review also changed two checkers, and nobody else has reviewed that.
 

@@ -1,6 +1,53 @@
 # Checking release 0.3.0 from outside
 
-A model that wrote none of the product ran these checks. Each is one run unless it says otherwise, on a 32-core machine whose load was 75 to 170.
+A model that wrote none of the product ran these checks. Each is one run unless it says otherwise, on a 32-core machine whose load was 75 to 180.
+
+## The promises, on real processes
+
+`tools/promise-check` ran on a release build of `11d7417a`, which has the final protocol. [Its method](promises-in-three-districts.md#method) is unchanged, but for the layouts and the upgrades.
+
+| scene | layout | seed | acknowledged writes | kills and power cuts | lost disks | settled by | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `attrition` | One district | 10306 | 1,600 | 73 | 8 | 35 h | Every check held |
+| `publisher` | Three districts | 10301 | 1,175 | 51 | 2 | 2 h | Every check held |
+| `flood` | Three districts | 10304 | 1,370 | 86 | 19 | 27 h | Every check held. Of the writes, 64 went with their disks before they had a mark that covers such a loss |
+| `rollback` | A headquarters | 10303 | 1,156 | 64 | 2 | 2 h | **P58 and P59 were broken**, by a signal from outside the run |
+| The same again | A headquarters | 10303 | 1,259 | 68 | 2 | 19 h | Every check held |
+| `publisher`, with 12 of the 24 devices upgraded under load | A headquarters | 10305 | 1,572 | 72 | 2 | 2 h | Every check held |
+
+The hours include those that a scene skips under load. In the first run of `rollback`, a truck died of `SIGHUP` while it was paused, and its clients were refused until its next restart. Nothing else was broken.
+The shell that had started the run in the background ended during that pause. A paused `sleep` that was started in the same way died in the same way, so start a long run with `setsid`.
+
+In `flood`, four checks of P93 were still unmet at 10 hours. All four were at a shelter that had been wiped, and it had those texts by 27 hours.
+
+**Checked,** some only in part: P1 to P4, P6, P9 to P12, P16, P28 to P36, P38 to P44, P46 to P53, P58 to P60, P66, P71, P75, P84, P87, P88, P92 to P94, P188 and P191. The sections below cover P96, P97, P174, P184 to P186, P192 and P193 to P196.
+
+**Not checked by this tool in these runs:** every other promise. That includes P5, P17, P45 and P69, whose scenes were not played, and all that [the tool never covers](promises-in-three-districts.md#what-was-not-covered).
+Nothing on real processes checked P189, P190 or P197. The stand-in for the next release writes no concealing extension. `doctor` was not run again.
+
+## The upgrade
+
+| check, from `c3f2551` to `11d7417a` | result |
+| --- | --- |
+| `tools/promise-check upgrade`, seed 10307 | No answer differed at 650 points of interruption, and all 570 writes were whole in the end |
+| [`upgrade-two-districts`](attempts/outside-cases-release-0-3-0.md): ten devices with texts, photos, marks, counts, notes across the border, staff, a revocation and drives. Each district is upgraded in turn, with seven starts of each device that are set to be killed, while both releases write | It held, as it had for `f9cbe280` |
+| `upgrade-documented-commands`: 53 commands from the older documents, with the API, the metrics and every option in the help | None of 4,461 exit codes, keys, columns and options has gone. Values and the lab's commands were not compared |
+
+The older program was built with little optimisation. The photos had no metadata.
+
+## New capabilities, where they meet older ones
+
+| what | result |
+| --- | --- |
+| A volunteer against marks that came from afar, by an import, or before a rename, and against an alias, a departed guest and an erasure | No page or reply had a protected place or any free text |
+| A volunteer against an imported note that nobody had read | **A leak.** The kiosk kept the guest's place back, but a volunteer was shown it, and could not see the note. [It is fixed](staff-roles.md), and the case now holds |
+| Roles and the access log through an upgrade, a kill, a repair, a wipe, and three drives in either order | No role was raised, no removed account came back, and the log kept the three events that were looked for |
+| Twenty paired browsers through eight kills | Each of 107 forms was saved once, though 29 were sent again. A browser that was signed out stayed out after a kill and an earlier drive |
+| 47 outside cases in a fleet of wire versions 18 and 19, at `9971f158`: drives, enrolment, rulings, thin links, a headquarters and erasure | MIXED |
+
+## The outside cases
+
+OUTSIDE
 
 ## Open bugs with no expected failure
 
@@ -9,7 +56,7 @@ Every open bug is in [the known issues](../docs/known-issues.md). Three more now
 | bug | why not |
 | --- | --- |
 | [A camp of 200 loses its laptop under a backlog](bugs/crowd-loses-its-laptop-under-a-backlog.md) | It needs 200 real processes, and its verdict is a time |
-| [A record that another district edited was never whole](bugs/foreign-edit-is-never-whole-in-a-tidy-run.md), [the same edits fill a hub](bugs/same-edits-fill-a-hub-at-every-pass.md), and [notes in an untidy province](bugs/texts-stay-put-in-an-untidy-province.md) | What is left of each shows only in a full-size run |
+| [Writes of moving crews stay unmarked](bugs/busy-camps-writes-stay-unmarked.md), [the same edits fill a hub](bugs/same-edits-fill-a-hub-at-every-pass.md), and [notes in an untidy province](bugs/texts-stay-put-in-an-untidy-province.md) | What is left of each shows only in a full-size run |
 | [A forger delays a write](bugs/forger-delays-a-write.md), [phones stay with a hung hub](bugs/phones-stay-with-a-hung-hub.md), and [a record is days late](bugs/record-is-days-late-to-three-shelters.md) | Nobody can reproduce them |
 
 The known issues also list what is left of five bugs that are marked as fixed, and no test shows those remainders: [a deleted folder](bugs/displaced-files-lose-answered-writes.md), [earlier imports](bugs/earlier-imports-are-not-screened.md), [a very long trail](bugs/end-of-a-long-trail-is-unreadable-alone.md), [renaming a twin roster](bugs/twin-rosters-are-two-lists.md) and [an edit with no `seen`](bugs/unseen-record-delays-a-sighting.md).
