@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-947 are fixed and 52 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
+948 are fixed and 54 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -26,6 +26,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md) (tried)
 - [With one or two shelters, a full truck stops carrying though phones have room](full-truck-stops-though-phones-have-room.md) (partly fixed)
 - [A modified hub can give its camp's phones false answers](hub-lies-to-its-camp.md)
+- [A large import delays other writes for seconds](import-delays-other-writes.md)
 - [A keeper that has pledged much of its disk refuses its own writes](keeper-has-no-room-for-its-own.md)
 - [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
 - [A sighting's mark waits for a subject that its writer never showed](mark-waits-for-a-subject-that-was-never-shown.md)
@@ -45,6 +46,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md) (tried)
 - [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
 - [A phone's search times out behind its camp's summaries](search-times-out-behind-summaries.md)
+- [A phone showed a sighting, and called its subject unavailable](subject-is-unavailable-at-the-end-of-a-valley.md) (not reproduced)
 - [A text that was written together with another guest's is not destroyed](text-shared-with-another-guest-is-not-destroyed.md)
 - [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
 - [Asks for notes from afar kept texts in their camps](texts-stay-put-in-an-untidy-province.md) (partly fixed)
@@ -78,6 +80,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 
 ## Fixed
 
+- [A core on a full phone was counted as the third copy of a write](a-core-in-an-anchor-counted-as-a-third-copy.md)
 - [A corrected alias was still a lead](a-corrected-alias-was-still-a-lead.md)
 - [A death is dated at `left` or `seen`, though its row has a later date of death](a-date-of-death-is-ignored.md)
 - [A doubt dropped the warning of a mark](a-doubt-dropped-the-warning-of-a-mark.md)
