@@ -43,11 +43,36 @@ The older program was built with little optimisation. The photos had no metadata
 | A volunteer against an imported note that nobody had read | **A leak.** The kiosk kept the guest's place back, but a volunteer was shown it, and could not see the note. [It is fixed](staff-roles.md), and the case now holds |
 | Roles and the access log through an upgrade, a kill, a repair, a wipe, and three drives in either order | No role was raised, no removed account came back, and the log kept the three events that were looked for |
 | Twenty paired browsers through eight kills | Each of 107 forms was saved once, though 29 were sent again. A browser that was signed out stayed out after a kill and an earlier drive |
-| 47 outside cases in a fleet of wire versions 18 and 19, at `9971f158`: drives, enrolment, rulings, thin links, a headquarters and erasure | MIXED |
+| 47 outside cases in a fleet of wire versions 18 and 19, at `9971f158`: drives, enrolment, rulings, thin links, a headquarters and erasure | 45 held. Two ran out of time, and held in a mixed fleet at `11d7417a`. Some cases have devices of only one version |
 
 ## The outside cases
 
-OUTSIDE
+They ran with [the patches](attempts/outside-cases-release-0-3-0.md). A case that could not be run is no pass.
+
+| program | groups | held | broken | could not be run |
+| --- | --- | --- | --- | --- |
+| `f9cbe280` | The quick cases of `admin`, `carry`, `core`, `files`, `grow`, `known`, `link`, `net`, `radio`, `record`, `sheets`, `size`, `stress` and `trace`, and the two adapted cases of `ops` | 246 | 0 | 9 |
+| `f9cbe280` | The five long cases of `stress` | 3 | 1 | 1 |
+| `11d7417a` | The quick cases of `border`, `carry`, `claims`, `core`, `erasure`, `headquarters`, `known`, `mend`, `ops`, `security`, `store` and `trace` | 193 | 1 | 3 |
+| A development build with paired browsers and the fix for volunteers | The quick cases of `api`, `client`, `desk`, `family`, `open` and `use` | 180 | 0 | 3 |
+
+No regression was confirmed. The load may explain most of what follows, but that was not shown on a quiet machine.
+
+| case | what happened |
+| --- | --- |
+| `border-far-roster-freezes-the-laptop` | **Broken once** at `11d7417a`: 621 of 2,000 guests' notes had not come in the time allowed. It held in three more runs, each about 100 seconds shorter. The failure was not traced |
+| `stress-late-news-and-a-short-hang` | **Broken,** as at `c3f2551`. The writes were custodied after 256 seconds, and the limit is 180. It is a known issue |
+| `stress-posted-phones-wait-for-nothing` | It stopped twice, with 4,444 and 2,077 writes held back where none should be. In the second run, most of the phones had left the laptop and come back. A third run had none. `c3f2551`, beside it, held back up to 13,301 |
+| `api-search-is-never-sent-out` and `api-sent-out-search-is-crowded-out` | Each stopped twice, and once more with `f9cbe280`. In those last runs, a write of 100 guests in the set-up took over 20 seconds. Side by side, the slowest such write took 7.0 seconds at `11d7417a` and 13.8 at `c3f2551` |
+| `ops-restore-refuses-what-fitted` and `ops-interrupted-fill-and-take-restore-all` | Both ran out of time at `11d7417a`, and held in the mixed fleet. The first then took 230 seconds with `f9cbe280`, and 237 with the development build |
+| `store-killed-during-a-repair` | Its phone of 4 MB was full during the set-up. It held in a second run |
+| `link-second-laptop-behind-nat` | Its set-up stopped in 4 of 21 runs, since it assumes that the first laptop stays the hub. In 16 runs of that set-up alone with `c3f2551`, the second laptop once became the hub |
+| `admin-restored-shelter-gives-a-number-twice` | It ran out of time, as it did twice before. It makes 3,800 joins. A join took 114 ms and 39 ms of CPU, against 70 and 14 at `c3f2551`, so **joining has become slower** |
+| Six cases of `admin` that need older programs | Two held with an unoptimised 0.1.0 and a build from before the last protocol changes, and one ran out of time. The three that need `0d8df1a` were not run |
+| `carry-backup-skips-text-behind-edition` | It stopped at `f9cbe280`, and held at `11d7417a` |
+| `open-lab-takes-a-drive-for-ever` | The lab was not beside the program. It held once that was there |
+
+The groups `field`, `load` and `valley` were not run.
 
 ## Open bugs with no expected failure
 
@@ -57,6 +82,7 @@ Every open bug is in [the known issues](../docs/known-issues.md). Three more now
 | --- | --- |
 | [A camp of 200 loses its laptop under a backlog](bugs/crowd-loses-its-laptop-under-a-backlog.md) | It needs 200 real processes, and its verdict is a time |
 | [Writes of moving crews stay unmarked](bugs/busy-camps-writes-stay-unmarked.md), [the same edits fill a hub](bugs/same-edits-fill-a-hub-at-every-pass.md), and [notes in an untidy province](bugs/texts-stay-put-in-an-untidy-province.md) | What is left of each shows only in a full-size run |
-| [A forger delays a write](bugs/forger-delays-a-write.md), [phones stay with a hung hub](bugs/phones-stay-with-a-hung-hub.md), and [a record is days late](bugs/record-is-days-late-to-three-shelters.md) | Nobody can reproduce them |
+| [An import delays other writes](bugs/import-delays-other-writes.md) | It was found by a benchmark, and its verdict is a time |
+| [A subject is unavailable at the end](bugs/subject-is-unavailable-at-the-end-of-a-valley.md), [a forger delays a write](bugs/forger-delays-a-write.md), [phones stay with a hung hub](bugs/phones-stay-with-a-hung-hub.md), and [a record is days late](bugs/record-is-days-late-to-three-shelters.md) | Nobody can reproduce them |
 
 The known issues also list what is left of five bugs that are marked as fixed, and no test shows those remainders: [a deleted folder](bugs/displaced-files-lose-answered-writes.md), [earlier imports](bugs/earlier-imports-are-not-screened.md), [a very long trail](bugs/end-of-a-long-trail-is-unreadable-alone.md), [renaming a twin roster](bugs/twin-rosters-are-two-lists.md) and [an edit with no `seen`](bugs/unseen-record-delays-a-sighting.md).
