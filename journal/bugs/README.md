@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-948 are fixed and 54 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
+950 are fixed and 52 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -35,7 +35,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [No ruling undoes what a publisher and its witness have forged](no-ruling-undoes-a-forged-edition.md) (partly fixed)
 - [One record that needs advice holds up all of a phone's others](one-record-that-needs-advice-holds-up-a-phone.md)
 - [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md) (tried)
-- [A phone drops a segment in transit that no shelter has](passed-over-segment-frees-a-copy-in-transit.md)
 - [A phone drops another district's summary that no shelter has](phone-drops-a-foreign-summary-that-no-shelter-has.md)
 - [Phones had not left a hung hub after 45 seconds](phones-stay-with-a-hung-hub.md) (not reproduced)
 - [A posted phone's write is placed and published again](posted-phones-write-is-placed-twice.md)
@@ -56,7 +55,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A write stays on a truck once damage has taken its signature and the segment before it](whole-write-stays-on-a-damaged-truck.md) (partly fixed)
 - [A search costs more the wider the roster that it hits](wide-roster-slows-its-searches.md)
 - [A wiped laptop goes on refusing a session that had seen over about 250 writers](wiped-laptop-had-shown-too-many-writers.md)
-- [A write stays saved after vehicles are wiped, if only a drive joins them](wiped-vehicles-receipts-are-ignored-by-drive.md)
 - [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md) (partly fixed)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (partly fixed)
 
@@ -566,6 +564,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A count is in dispute if only some of the amounts in a lost sum turn up](part-of-a-lost-sum-turns-up.md)
 - [A lone phone's partial record can become unavailable](partial-blind-edit-becomes-unavailable.md)
 - [Parts of bundles jam a small truck, beside phones that have room](parts-of-bundles-jam-a-small-truck.md)
+- [A phone drops a segment in transit that no shelter has](passed-over-segment-frees-a-copy-in-transit.md)
 - [A desk that was left signed in gave away its account](password-changed-without-old.md)
 - [A column of Person Finder's CSV was not kept](person-finder-column-is-not-kept.md)
 - [A Person Finder row that asks for "do not disclose" marks nobody](person-finder-refusal-marks-nobody.md)
@@ -1011,6 +1010,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [After a lost disk, a phone's stocktake had a hand-out taken off again](wiped-phones-recount-is-wrong.md)
 - [A very small phone that is wiped, and leaves its camp at once, goes on catching up](wiped-small-phone-walks-off.md)
 - [A truck that had lost its disk was not given a report's text again](wiped-truck-is-not-given-a-text-again.md)
+- [A write stays saved after vehicles are wiped, if only a drive joins them](wiped-vehicles-receipts-are-ignored-by-drive.md)
 - [A family's camp was not told that news had been withdrawn](withdrawn-news-was-not-announced.md)
 - [A workbook's number was read a thousandfold](workbook-number-is-read-a-thousandfold.md)
 - [A workbook's password was not named](workbook-password-is-not-named.md)
