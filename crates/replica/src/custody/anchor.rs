@@ -137,7 +137,8 @@ impl Replica {
             Holders::new(&self.membership, holders.iter().copied().chain(others).chain([self.me.device]))
         };
         // These copies never count towards letting its own go.
-        let standing = with(&|anchor| anchor.holds(wanted.has_body, body_range)).standing().min(Standing::Lasting);
+        let holds = |anchor: &Anchor| anchor.holds(&self.membership, wanted.has_body, body_range);
+        let standing = with(&holds).standing().min(Standing::Lasting);
         let is_anchored = with(&|anchor| anchor.has_summary(body_range)).count() >= COPIES;
         // A hub names these writes again at every new receipt, so a write is read only if it stands to gain.
         let may_gain = standing > own.standing() || (is_anchored && !self.outbox.anchored.has(id));
