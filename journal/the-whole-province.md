@@ -45,6 +45,12 @@ We expected its hours to get cheaper after the peak, and they stayed at 7 to 9 s
 Its profile at hour 250 was flat, with no function over 3%. The trunk road's host was idle for 55% of the time, and in one sample of 10 seconds the hosts used from 0.3 to 7.8 of their 8 cores.
 So at a light load the cost follows the contacts and the number of segments, and not the updates, and the hosts mostly wait for each other. **No run has yet played the 21 days.**
 
+## Two days of writes ran out of memory
+
+`province --records 200000 --write-hours 48 --hours 384 --probe-hours 24 48`, pooled, at `11d7417a`, reached hour 184 in 29 minutes on 30 machines, with 230,000 CPU seconds. One host's process was then killed, as happens when memory runs out, which ends a split run.
+We had given these hosts no swap, which was our mistake, and there was no time to start again. With editions, and with every index real, the same scenario had finished in 223,000 CPU seconds on 36 machines.
+So the simulator has become much dearer at this size, and **whether cores serve 30,000 devices as well as editions did is not known.** `basin`, which is the nearest model, is 2 to 3 hours later with them.
+
 ## Hostile worlds
 
 5,000 worlds from new seeds were played at `11d7417a`, from seed 77,010,000 on, with 10,000 seeds between the rows.
