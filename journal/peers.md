@@ -25,8 +25,14 @@ The results are in [docs/peers.md](../docs/peers.md).
 We ran both peers again at 6,000 updates a day, and PouchDB at 24,000. Their rows were the same as below, to the byte. In two sets of 20 kills, dtn7 lost 19 writes and then 17, where it had lost 20. The other two lost none.
 dtn7's runs at 24,000 and 27,000 were stopped after 80 and 50 minutes on an overloaded computer, and the higher loads were not run.
 
-Floodline at `11d7417a` finds as fast as before at 6,000 a day, but takes more bytes: 1,484 for each update against 1,125, and 1,402 in one of the last contacts against 501.
-Texts that are pushed ahead account for 236 of the 359 added bytes. The rest, and the growth of the last contacts, were not traced.
+Floodline finds as fast as at `43e5b8c`, but takes a third more bytes. That rise came before 0.2.0, and texts that are pushed ahead account for 236 bytes of it at 6,000 a day. Every p95 below was 1.000 of the limit.
+
+| bytes an update, and of the last contacts | `c3f2551`, three runs | `11d7417a`, three runs | `11d7417a`, on an overloaded computer |
+| --- | --- | --- | --- |
+| 6,000 a day | 1,501, 1,501, 1,500; 737, 666, 666 | 1,480, 1,481, 1,480; 688, 763, 688 | 1,484; 1,402 |
+| 24,000 a day | In `sim`, 1,388; 662 | In `sim`, 1,363; 688 | 1,383; 1,628 |
+
+The first two columns ran in turn on an idle computer. There, `sim` at 100,000 and 300,000 a day reached a time limit of 80 s at both commits, and so did real processes at 24,000. We did not trace why the last contacts differ between runs.
 
 At 24,000 a day and `43e5b8c`, a contact took 12 bytes for each update that it brought as news, bodies apart, against 590 for dtn7 and 403 for PouchDB.
 
