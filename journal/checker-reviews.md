@@ -1002,9 +1002,24 @@ This review is model-made, by reading. It covers the changes since `f9cbe280`. N
 | `crates/cli/tests/cli/roles.rs` opens the pairing page to the public, and the family's slip to volunteers | AS STRICT. Both routes are new, and have tests of their own |
 | `in_own_network` has moved out of `crates/cli/tests/cli/site.rs`, and `check.sh` lints one more script | AS STRICT |
 
-The author of this review also changed two checkers, and nobody else has reviewed that.
+The author of this review also changed two checkers. The next review covers that.
 
 | change | what it does |
 | --- | --- |
 | `crates/check/src/judging/erasures.rs`, with `crates/check/src/judging/order.rs` and `crates/check/src/judging/mod.rs` | It judges an undo. A device may hide a record, or leave it out of a search, only if there can be an erasure of it that the device has not called undone, or one that was confirmed. In the end, a read may say `erased` only if that device lists an erasure that stands. Each new condition includes the old one. Two tests on made-up histories show it failing. No planted bug does |
 | `tools/promise-check/world.py`, `tools/promise-check/scenes.py`, `tools/promise-check/judge.py` and `tools/promise-check/__main__.py` | They add two layouts, the scene `rollback`, and upgrades under load. With one program in the default layout, the faults and every check are as they were. A headquarters' links are recorded with their cuts, and are cut for the last survey, so P3 and P6 are as strict there as elsewhere |
+
+## A thirty-first review: the thirtieth reviewer's own changes
+
+This review is model-made, by a model that wrote none of these changes. It covers `f9cbe280` to `ce605fad`. It was by reading, except where a run is named. No Rust test was run.
+
+| change | verdict |
+| --- | --- |
+| `crates/check/src/judging/erasures.rs` judges an undo | STRICTER. The new `may_hide` implies the old one, and "shows a record that it has called erased" covers the same records. The excuse from being whole at three shelters is narrower, since it now takes a listed erasure, and a read is not enough. Two gaps remain. Every order counts, even a refused or repeated one, so after two orders and one undo a device may hide the record until the end. The planted bug `undo-shows-nothing` was added and then removed, so only made-up histories show these checks failing |
+| `crates/check/src/judging/order.rs` and `crates/check/src/judging/mod.rs` | STRICTER. A search must find a record once its device has called every order undone, unless one was confirmed. The second file only names the new event |
+| `crates/check/src/history.rs`, `crates/check/src/recording/erasures.rs`, `crates/check/src/recording/clients.rs` and `crates/check/tests/judge.rs` | STRICTER. Every earlier event is still recorded, and so is an undo. The two new tests each have cases that must break and cases that must not |
+| `tools/promise-check/judge.py` | AS STRICT. Without a headquarters, P3 and P6 are unchanged. A headquarters counts as a shelter for *custodied* and not for *lasting*, as its manual says. No client uses the headquarters, and the last survey reads no record there, so its own answers are not checked |
+| `tools/promise-check/world.py`, `tools/promise-check/scenes.py` and `tools/promise-check/__main__.py` | AS STRICT. With one program in the default layout, the devices, faults, rates and random streams are the same. A headquarters adds faults, and its seven links are recorded and cut like the others. It is in the reach of P3 and P6 whenever one of them is up, so those bounds exclude less in that layout. `rollback` has two losses, so every custodied write must survive it |
+| `ops-cannot-revoke-new-volunteer` and `ops-cannot-revoke-late-device`, in `journal/attempts/outside-cases-release-0-3-0.patch` | AS STRICT. The old set-up could no longer write, since the device had locked itself. The limit of 25 seconds and the verdict are the same. Both held when they were run. In a copy with the second revocation left out, both were broken within 2 seconds, so they can fail |
+| `crates/lab/tests/desk/doubtful_cells.rs`, `crates/lab/tests/desk/places.rs` and `crates/replica/src/sync/handover.rs` | STRICTER. They only gain expected failures, each with its own message |
+| `crates/check/src/judging/carried.rs` and `crates/check/src/judging/holders.rs`, since `c3f2551` | The twenty-eighth review's verdict stands, and is repeated here under the full paths. They are AS STRICT where no erasure is confirmed: a shelter may drop a text only after a confirmation, and `Destroyed` judges every tombstone. A headquarters is no home for *lasting* |

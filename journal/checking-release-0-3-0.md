@@ -25,6 +25,33 @@ In `flood`, four checks of P93 were still unmet at 10 hours. All four were at a 
 **Not checked by this tool in these runs:** every other promise. That includes P5, P17, P45 and P69, whose scenes were not played, and all that [the tool never covers](promises-in-three-districts.md#what-was-not-covered).
 Nothing on real processes checked P189, P190 or P197. The stand-in for the next release writes no concealing extension. `doctor` was not run again.
 
+## After the last three fixes
+
+Another model that wrote none of the product repeated the check after three later fixes: `Anchor::holds` in divided fleets, duplicates in transit, and a wiped device's old receipt on a drive. No run was repeated.
+
+The first program that it was given, a release build of `a68de874`, turned out to have only the first fix. The lab that was built with it fails the story `wiped-vehicles-receipts-are-ignored-by-drive`.
+So the check was also run on a release build of `bb0a07e5`, which has all three, and whose lab passes that story. Both commits were read from the build folder's history.
+
+| program | scene | layout | seed | acknowledged writes | kills and power cuts | lost disks | settled by | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `bb0a07e5` | `attrition` | One district | 11404 | 1,615 | 68 | 8 | 33 h | Every check held |
+| `bb0a07e5` | `publisher` | Three districts | 11405 | 1,556 | 54 | 2 | 2 h | Every check held. One write went with its disk before it had a mark that covers such a loss |
+| `bb0a07e5` | `rollback` | A headquarters | 11406 | 1,275 | 64 | 2 | 2 h | Every check held |
+| `a68de874` | `attrition` | One district | 11401 | 1,704 | 77 | 8 | 19 h | Every check held |
+| `a68de874` | `flood` | Three districts | 11402 | 1,628 | 81 | 19 | **107 h** | Every check held. Of the writes, 117 went with their disks before they had such a mark |
+| `a68de874` | `rollback` | A headquarters | 11403 | 1,346 | 63 | 2 | 19 h | Every check held |
+
+In `flood`, one record was whole at only one shelter at 10 and at 27 hours (P40), and at three by 107 hours. It was filed with a long text in one district, and given another in a second, just after the wipes.
+That fits the known issue of [an edit's text that is asked for only after two days](bugs/same-edits-fill-a-hub-at-every-pass.md), but it was not traced. `flood` was not played on `bb0a07e5`.
+
+| program | outside cases | held | broken | did not finish |
+| --- | --- | --- | --- | --- |
+| `bb0a07e5` | The quick cases of `carry` and `store` | 47 | 0 | 0 |
+| `a68de874` | The same, until they were stopped to make room for the later program | 34 | 0 | 13 |
+| `a68de874` | The two adapted cases of `ops` | 2 | 0 | 0 |
+
+These runs look for regressions, and do not show that the fixes work. The promise check's layouts have six shelters, and the first fix matters only with fewer than three. Its scenes carry no drive.
+
 ## The upgrade
 
 | check, from `c3f2551` to `11d7417a` | result |

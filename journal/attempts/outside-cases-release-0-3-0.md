@@ -1,7 +1,7 @@
 # Outside cases for an upgrade, mixed versions and staff
 
 Apply [the patch](outside-cases-release-0-3-0.patch) with `patch -p1` in the folder that has `checks/`, after the other patches for outside cases. [The results](../checking-release-0-3-0.md) have a file of their own.
-Nobody but its author has reviewed it.
+The two adapted cases of `ops` have [an independent review](../checker-reviews.md). Nobody but its author has reviewed the rest.
 
 | part | what it does |
 | --- | --- |
