@@ -68,4 +68,12 @@ So the simulator has become much dearer at this size, and **whether cores serve 
 | `--districts --headquarters` | 240 | 1: `Eviction` in 77090117 |
 | `--districts --mixed-versions --erasures` | 160 | 1: `Custodied` in 77100150 |
 
-None of them lost a write. [The index of bugs](bugs/README.md) has each cause.
+None of them lost a write. Four were then fixed, and the same worlds were played again at `bb0a07e5`, with 240 more of `--districts --trouble few-shelters --tiny-disks`. Only 77090117 still breaks. [The index of bugs](bugs/README.md) has each cause.
+
+## After the last fixes
+
+At `bb0a07e5`, `fork` gives the same 1.015 and 4.9 hours, and passes `check`. The promise check held on real processes for `attrition` in one district (seed 11501), `flood` in three (11502) and `rollback` with a headquarters (11503).
+The program from the Debian package, and the one from `cargo install --git` of a local clone, each carried a sighting from a phone that was then destroyed, by a truck, to a second shelter.
+
+`valley-100` at its full load takes about 100 minutes on real processes and 8 cores. Its rehearsal with half of the devices upgraded, at `9971f158`, was stopped after 95 minutes, at hour 80 of 240.
+Its control, on another machine, had kept the same pace to hour 71, and was at hour 156 by then. We do not know why they parted, and neither has a result.
