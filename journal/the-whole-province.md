@@ -15,6 +15,8 @@
 | `province --faults` | `1202f545` | Hour 95 of 816, after 22 minutes | 214,000 s | 897 GB, and up to 29 GB on a host |
 | The same with `--records 200000 --prose-percent 10` | `cef0ae3a` | Hour 58, after 8 minutes | 65,000 s | Not recorded |
 
+`cef0ae3a` was a trial merge of `9a9e24a0` and `81e9b76c`, and is not in this history.
+
 **The estimate was wrong by a factor of three or more.** The first attempt had used 71% of the estimated CPU for about 4 of the 12.6 million updates, and those had not spread yet. From hour 61 to hour 95 it took 20 seconds an hour,
 so the writes alone would have needed over two more hours. Each host took 12 GB for the 2 million records of the start, and grew by about 3 GB for each million updates, so it would have ended at 45 GB or more. We gave each host swap, which it had not yet needed.
 
