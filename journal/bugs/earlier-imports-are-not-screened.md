@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** An import's own mark now says that it has screened its row. Where it does not, the stored text is screened when it is read, and waits under the code `earlier`.
 
-**Cost and limits.** Earlier releases did not store titles, and the very first left no marks, so those are not screened. Nor are places and contacts. The test makes its old records by removing the new marks, and does not run an old program.
+**Cost and limits.** Earlier releases did not store titles, and the very first left no marks, so nothing on a device can show those. Places and contacts are screened as the other text is. The test makes its old records by removing the new marks, and does not run an old program.
 
-**Test.** `text_that_an_earlier_release_imported_waits_too` in `crates/lab/tests/desk/unread.rs`.
+**Test.** `text_that_an_earlier_release_imported_waits_too` and `a_place_or_a_contact_that_an_earlier_release_imported_waits_too` in `crates/lab/tests/desk/unread.rs`.

@@ -26,7 +26,7 @@ pub use erasures::*;
 pub use feed::*;
 pub use floodline_record::{
     ALIAS, BadId, DeviceId, GUEST, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, RecordId, SHORT_OBJECT_CHARS, UpdateId,
-    check_exact,
+    check_exact, is_long_value,
 };
 pub use health::*;
 pub use keys::*;

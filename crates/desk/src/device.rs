@@ -203,7 +203,10 @@ impl Device {
     }
 
     pub async fn rule_on_erasure(&self, ruling: floodline_api::ErasureRuling) -> Outcome<()> {
-        Ok(self.request(Request::Erasure(ruling)).await?.map(drop)?)
+        self.request(Request::Erasure(ruling)).await??;
+        // Whoever has undone an erasure must find its person with what was held for them. `erased::follow` tries again.
+        _ = crate::exchange::settle_held_rows(self).await;
+        Ok(())
     }
 
     /// A listed record, with those of its long values that are here, if any that is `needed` is long.

@@ -14,6 +14,7 @@ mod cases;
 mod device;
 mod drives;
 mod entry;
+mod erased;
 mod exchange;
 mod fields;
 mod guard;
@@ -79,6 +80,7 @@ use crate::state::Desk;
 pub fn router(handle: Handle, admission: Admission, host: Host) -> Router {
     let desk = Arc::new(Desk::new(handle, admission, host));
     desk.handle.spawn_vital(watches::stand(desk.device.clone(), desk.cards.clone()));
+    desk.handle.spawn_vital(erased::follow(desk.device.clone()));
     desk.handle.spawn_vital(cases::collect(desk.device.clone(), desk.inbox.clone()));
     desk.handle.spawn_vital(desk.device.new_session().prepare_lists());
     desk.handle.spawn_vital(browsers::listener::reopen(desk.clone()));

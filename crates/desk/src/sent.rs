@@ -1,14 +1,14 @@
 //! The writes lately made at this desk, so that each can show how safe it is.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use floodline_api::{RecordId, UpdateId, Written};
 use serde::{Deserialize, Serialize};
 
 use crate::device::Device;
 use crate::entry::EntryId;
+use crate::erased::Erased;
 use crate::problem::Outcome;
-use crate::rows::Rows;
 
 const KEPT: usize = 60;
 /// Beyond those, each member of staff keeps their own last few, so that a busy colleague does not push them out.
@@ -38,9 +38,11 @@ fn trim<T>(all: &mut Vec<T>, author: impl Fn(&T) -> &String) {
     all.truncate(MAX_KEPT);
 }
 
-/// Newest first.
+/// Newest first, without the writes to entries that are erased.
 pub async fn recent(device: &Device) -> Outcome<Vec<Sent>> {
-    device.rows(|rows| Ok(rows.get(ROW).unwrap_or_default())).await
+    let erased = Erased::read(device).await?;
+    let all: Vec<Sent> = device.rows(|rows| Ok(rows.get(ROW).unwrap_or_default())).await?;
+    Ok(all.into_iter().filter(|sent| !erased.hides(&sent.entry)).collect())
 }
 
 /// The write is already safe, so failing to note it is no reason to tell its writer otherwise.
@@ -58,10 +60,14 @@ pub async fn note(device: &Device, written: &Written, entry: EntryId, what: Stri
     }
 }
 
-/// Takes the writes to these entries off the list, which says in words what each did.
-pub fn forget(rows: &mut Rows, entries: &BTreeSet<EntryId>) -> Outcome<()> {
-    let mut all: Vec<Sent> = rows.get(ROW).unwrap_or_default();
-    if all.extract_if(.., |sent| entries.contains(&sent.entry)).count() > 0 { rows.put(ROW, &all) } else { Ok(()) }
+/// Takes the writes to destroyed entries off the list, which says in words what each did.
+pub async fn forget(device: &Device, erased: Erased) -> Outcome<()> {
+    let work = device.rows(move |rows| {
+        let mut all: Vec<Sent> = rows.get(ROW).unwrap_or_default();
+        let gone = all.extract_if(.., |sent| erased.destroys([&sent.entry]).is_some()).count();
+        if gone > 0 { rows.put(ROW, &all) } else { Ok(()) }
+    });
+    work.await
 }
 
 /// A form that has saved or corrected a report, a sighting, a check-in or an amount.

@@ -7,13 +7,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, EntryId, Kind, MAX_FIELDS, RecordId, RecordView, Request};
+use floodline_api::{
+    Edit, EntryId, Kind, MAX_FIELDS, RecordId, RecordView, Request, SHORT_OBJECT_CHARS, is_long_value,
+};
 use floodline_sheets::comparable;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::device::Device;
 use crate::entry::Entry;
+use crate::exchange::is_around_the_rows;
 use crate::ids::fingerprint;
 use crate::problem::Outcome;
 use crate::unscreened::{self, EARLIER};
@@ -130,6 +133,10 @@ impl Unread {
         Some((waiting.cleared(id, None), true.into()))
     }
 
+    pub fn digest(&self) -> &str {
+        &self.digest
+    }
+
     pub fn is_left_out(&self) -> bool {
         self.digest.starts_with(ROW)
     }
@@ -166,9 +173,23 @@ impl Unread {
         let mut marks = BTreeMap::from_iter(read.keys().map(|column| (self.cleared(id, Some(column)), true.into())));
         let field = id.mark(&format!("{UNREAD}{}", self.digest));
         if !view.is_some_and(|view| view.fields.contains_key(&field) || view.pending.contains(&field)) {
-            marks.insert(field, json!([self.import, self.line, self.texts]));
+            marks.insert(field, self.stored());
         }
         (marks, Some(Self { texts, ..self.clone() }))
+    }
+
+    /// The value of its mark. A summary has room for a longer list than text, and no erasure can destroy a summary. So a
+    /// mark that quotes a person's long text is padded with spaces until it is long too.
+    fn stored(&self) -> Value {
+        let mut texts = self.texts.clone();
+        let padding =
+            (SHORT_OBJECT_CHARS + 1).saturating_sub(json!([self.import, self.line, texts]).to_string().chars().count());
+        let is_long =
+            |(label, text): &(&String, &mut String)| !is_around_the_rows(label) && is_long_value("", &json!(text));
+        if let Some((_, text)) = texts.iter_mut().find(is_long) {
+            text.extend(std::iter::repeat_n(' ', padding));
+        }
+        json!([self.import, self.line, texts])
     }
 
     /// An entry's marks that have not been cleared, each with the texts that have not.
@@ -180,11 +201,13 @@ impl Unread {
             if is_set(view, &unread.cleared(id, None)) {
                 return None;
             }
-            let Some(Ok((import, line, mut texts))) = view.value(field).map(<(_, _, BTreeMap<String, _>)>::deserialize)
+            let Some(Ok((import, line, mut texts))) =
+                view.value(field).map(<(_, _, BTreeMap<String, String>)>::deserialize)
             else {
                 return Some(unread);
             };
             texts.retain(|column, _| !is_set(view, &unread.cleared(id, Some(column))));
+            texts.values_mut().for_each(|text| text.truncate(text.trim_end().len()));
             (unread.import, unread.line, unread.texts) = (import, line, texts);
             (!unread.texts.is_empty()).then_some(unread)
         };

@@ -42,7 +42,7 @@ fn is_hex(text: &str) -> bool {
 
 fn holds_free_text(name: &str) -> bool {
     let is_read = READ_NOTES.contains(&name) || PRESENCE_NOTES.iter().any(|note| name.starts_with(note));
-    matches!(name, "text" | "description") || (name.starts_with(NOTES) && !is_read)
+    matches!(name, "text" | "description" | "place" | "contact") || (name.starts_with(NOTES) && !is_read)
 }
 
 /// What an entry says that nobody has screened, and that is not understood.
@@ -65,7 +65,12 @@ pub fn text_of(view: &RecordView, id: &EntryId) -> Option<Unread> {
     }
     for guest in id.guest_field().iter().flat_map(|field| view.values(field)) {
         texts.extend(["name", "bed"].map(|part| (part, text(&guest.value[part]))));
+        texts.extend(view.values("place").map(|place| ("place", text(&place.value))));
     }
-    texts.retain(|(name, text)| !text.is_empty() && !is_understood_as_stored(name, text));
+    // A desk's PFIF export gives each place with its camp, as "Clinic (North)".
+    let is_read = |name, text: &str| {
+        wait == Wait::Prose && name == "place" && is_understood_as_stored(name, &text.replace(['(', ')'], ""))
+    };
+    texts.retain(|(name, text)| !is_read(*name, text) && !text.is_empty() && !is_understood_as_stored(name, text));
     (!texts.is_empty()).then(|| Unread::earlier(id, wait, texts))
 }

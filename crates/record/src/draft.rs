@@ -249,6 +249,11 @@ fn headline(field: &str, json: &Json) -> Option<Json> {
     Some(Json::new(&headline))
 }
 
+/// Whether a value would travel in its update's body, and not in the summary.
+pub fn is_long_value(field: &str, value: &serde_json::Value) -> bool {
+    is_long(field, &Json::new(value))
+}
+
 fn is_long(field: &str, json: &Json) -> bool {
     let limit = match json.0.as_bytes().first() {
         _ if HEADLINE_FIELDS.contains(&field) || field.starts_with(crate::AGAIN) => HEADLINE_CHARS,

@@ -34,7 +34,7 @@ pub use again::{
 pub use coder::{Coder, Costs, Digests, pack_adaptive};
 pub use compression::{deflate, deflate_quickly, inflate};
 pub use departed::{departed_guest, departed_notes};
-pub use draft::{BadWrite, Draft, HEADLINE_FIELDS, MAX_AMOUNT, SHORT_OBJECT_CHARS};
+pub use draft::{BadWrite, Draft, HEADLINE_FIELDS, MAX_AMOUNT, SHORT_OBJECT_CHARS, is_long_value};
 pub use excerpt::Excerpt;
 pub use extension::Extension;
 pub use fields::Fields;

@@ -11,6 +11,9 @@ const MAX_STRAY_QUOTES: usize = 1000;
 /// What a spreadsheet takes for the start of a formula.
 const FORMULA: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
+/// Takes the place of a whole cell that is not UTF-8, so that no half-read text is ever matched, stored or quoted.
+pub const UNDECODED: &str = "(not UTF-8)";
+
 /// Splits off at most `most` rows. If `has_bad_bytes`, a replacement character marks where decoding failed.
 pub fn split(text: &str, delimiter: u8, has_bad_bytes: bool, most: usize) -> Result<Table, Unreadable> {
     let mut splitter = Splitter {
@@ -34,7 +37,10 @@ pub fn split(text: &str, delimiter: u8, has_bad_bytes: bool, most: usize) -> Res
                     let last_line = line + line_ends(raw);
                     splitter.holds_further_rows(raw).then_some(Flaw::SwallowsRows { last_line })
                 };
-                (RawRow::new(line, cells.iter().map(|cell| without_guard(cell)), flaw), length)
+                let is_undecoded =
+                    |cell: &str| flaw == Some(Flaw::NotUtf8) && cell.contains(char::REPLACEMENT_CHARACTER);
+                let cells = cells.iter().map(|cell| if is_undecoded(cell) { UNDECODED } else { without_guard(cell) });
+                (RawRow::new(line, cells, flaw), length)
             }
             Err(flaw) => {
                 stray_quotes += usize::from(flaw == Flaw::StrayQuote);

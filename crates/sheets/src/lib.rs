@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::cell::{Fault, is_a_placeholder};
 pub use crate::columns::{Column, Holds, Need};
 pub use crate::count::DecimalMark;
-pub use crate::csv::csv_line;
+pub use crate::csv::{UNDECODED, csv_line};
 pub use crate::date::{DateOrder, Period, is_part_of_a_date};
 pub use crate::layout::{Heading, Usage};
 pub use crate::resaved::{any_spelling, is_resaved, pairs_taken_for};

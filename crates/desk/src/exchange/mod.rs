@@ -30,9 +30,10 @@ pub use self::download::Exported;
 pub(crate) use self::download::{Exports, export};
 pub(crate) use self::entry_dates::EntryDates;
 pub(crate) use self::sheets::date_of_row;
+pub(crate) use self::sheets::held::settle as settle_held_rows;
 pub(crate) use self::sheets::{IMPORTED, Keyless, Options, Twins};
 pub use self::sheets::{Layout, UnclearCell, status_called};
-pub(crate) use self::understanding::is_understood_as_stored;
+pub(crate) use self::understanding::{is_around_the_rows, is_understood_as_stored};
 use crate::device::Device;
 use crate::problem::{Outcome, Problem};
 use crate::unread::{Clearing, Unread, Waiting};
@@ -122,6 +123,15 @@ enum Fate {
     AlreadyHere,
     Expired,
     Erased,
+    /// The row has news, and fits both an erased guest and a namesake. It counts as a bad row.
+    PerhapsErased,
+}
+
+impl Fate {
+    /// A row that is at fault has no fate.
+    fn is_left_out(fate: Option<Self>) -> bool {
+        matches!(fate, None | Some(Self::PerhapsErased))
+    }
 }
 
 /// What a parser finds.
@@ -178,6 +188,10 @@ impl Import {
             Ok(Fate::AlreadyHere) => progress.already_here += 1,
             Ok(Fate::Expired) => progress.expired += 1,
             Ok(Fate::Erased) => progress.erased += 1,
+            Ok(Fate::PerhapsErased) => {
+                drop(progress);
+                return self.tally(line, Err(Problem::invalid(say!("exchange.may_be_erased"))));
+            }
             Err(problem) if problem.is_erased() => progress.erased += 1,
             Err(problem) if problem.status == StatusCode::UNPROCESSABLE_ENTITY => {
                 progress.bad += 1;
@@ -185,7 +199,11 @@ impl Import {
                     progress.bad_rows.push(BadRow { line, reason: problem.advice });
                 }
             }
-            Err(problem) => return Err(stopped_at(line, problem)),
+            // Rows are written many at a time, and a roster's by their places.
+            Err(problem) => {
+                let advice = say!("exchange.stopped_writing", line = line, reason = problem);
+                return Err(Problem::new(StatusCode::BAD_REQUEST, advice));
+            }
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ use tokio::sync::mpsc::Receiver;
 
 use super::digests::{Digests, digest};
 use super::pfif::{Element, FOREIGN_ID, SEXES, fleet_mark, our_status, source_of, their_status};
+use super::sheets::held;
 use super::sheets::left_out::{self, Facts, source_of_element};
 use super::understanding::unread_in;
 use super::{BATCH, Fate, Import};
@@ -81,6 +82,8 @@ struct People<'a> {
     unknown: BTreeSet<String>,
     /// The people who were left out, by their keys, and the facts of the elements that have been left out of this batch.
     left_out: BTreeMap<u128, Facts>,
+    /// The facts of the elements that an erasure has kept out.
+    held: Vec<Facts>,
     facts: Vec<Facts>,
 }
 
@@ -102,6 +105,7 @@ pub async fn import(import: &Import, mut elements: Receiver<Outcome<Element>>, c
         batch: Vec::new(),
         unknown: BTreeSet::new(),
         left_out: BTreeMap::new(),
+        held: Vec::new(),
         facts: Vec::new(),
     };
     let (mut early, mut early_bytes, mut unreadable, mut arrived) = (Vec::new(), 0, None, Vec::new());
@@ -350,7 +354,8 @@ impl People<'_> {
 
     /// Counts an element. If it is left out, the next `flush` stores any death or unread text that it has.
     fn tally(&mut self, element: &Element, outcome: Outcome<Fate>) -> Outcome<()> {
-        if outcome.as_ref().is_err_and(|problem| problem.status == StatusCode::UNPROCESSABLE_ENTITY) {
+        let is_erased = outcome.as_ref().is_err_and(Problem::is_erased);
+        if is_erased || outcome.as_ref().is_err_and(|problem| problem.status == StatusCode::UNPROCESSABLE_ENTITY) {
             let person = number(&import_key(false, element.get("person_record_id")));
             let who = match element.is_note {
                 true => self.left_out.get(&person).cloned().unwrap_or_default(),
@@ -359,7 +364,8 @@ impl People<'_> {
             if !element.is_note && self.left_out.len() < MAX_LEFT_OUT_PEOPLE {
                 self.left_out.insert(person, who.clone());
             }
-            self.facts.extend(Facts::of_element(element, who, self.code, self.import));
+            let facts = Facts::of_element(element, who, self.code, self.import);
+            if is_erased { &mut self.held } else { &mut self.facts }.extend(facts);
         }
         self.import.tally(element.line, outcome)
     }
@@ -385,6 +391,7 @@ impl People<'_> {
         if device.handle.claims().role != Role::Shelter && !made.is_empty() {
             device.rows(move |rows| made.iter().try_for_each(|(row, record)| rows.put(row, record))).await?;
         }
+        held::hold(device, self.held.drain(..).filter(|_| !dry_run).collect()).await?;
         let facts = std::mem::take(&mut self.facts);
         let lines = facts.iter().map(|it| it.line).collect();
         left_out::honour(self.import, &facts, &lines, *dry_run).await?.report(self.import);

@@ -9,7 +9,7 @@ use floodline_names::fold;
 use floodline_sheets::{Flaw, Row, Sheet, Usage, ascii_digits, comparable, is_part_of_a_date};
 
 use super::pfif::{Element, SEXES};
-use super::sheets::{Exported, MAX_SHORT_NOTE_CHARS, is_alarming, is_yes_or_no, status_called};
+use super::sheets::{Exported, MAX_SHORT_NOTE_CHARS, is_alarming, is_withheld, is_yes_or_no, status_called};
 use crate::age::Age;
 use crate::presence::Presence;
 use crate::unread::Unread;
@@ -19,6 +19,11 @@ const TITLES: &str = "titles";
 const SHEET_NAME: &str = "sheet name";
 const OTHER_SHEETS: &str = "other sheets";
 const COMMENTS: &str = "cell comments";
+
+/// Whether a label is of text that is the whole file's, and no one person's.
+pub fn is_around_the_rows(label: &str) -> bool {
+    [TITLES, SHEET_NAME, OTHER_SHEETS, COMMENTS].contains(&label)
+}
 
 /// Words that a title, a total or a sheet's name can have and still say nothing of anybody.
 const PLAIN_TITLE: &str = "sheet hoja feuil feuille tabelle planilha foglio лист data export page of the and as at for \
@@ -100,7 +105,7 @@ fn is_an_age(text: &str) -> bool {
     Age::of([text.into()].iter()) != Age::Unclear || !text.contains(char::is_alphabetic)
 }
 
-/// For a stored name, bed or note. A note from a sheet has a line for each cell, after its heading.
+/// For a stored name, bed, place, contact or note. A note from a sheet has a line for each cell, after its heading.
 pub fn is_understood_as_stored(field: &str, text: &str) -> bool {
     let is_plain = |line: &str| match line.split_once(": ") {
         Some((heading, cell)) if is_a_number(cell) => {
@@ -113,6 +118,8 @@ pub fn is_understood_as_stored(field: &str, text: &str) -> bool {
     match field {
         "name" => is_a_name(text),
         "bed" => is_a_code(text),
+        "place" => is_a_place(text),
+        "contact" => is_an_address(text),
         // A search lacks long values, and must come to the same answer.
         _ => text.chars().count() <= MAX_SHORT_NOTE_CHARS && text.lines().all(is_plain),
     }
@@ -140,14 +147,27 @@ impl Reader {
         };
         let says_something = |text: &&str| !words(text).iter().all(is_plain) || is_alarming(text);
 
-        // A row that names nobody is a title or a footnote, whatever has been made of it.
+        let is_of_people = sheet.wants("sex");
+        // A row that names nobody is a title or a footnote, whatever has been made of it, unless it describes one person.
+        let describes_somebody = |row: &Row| {
+            let has = |column, is_one: fn(&str) -> bool| {
+                row.text(column).contains(char::is_numeric) && is_one(row.text(column))
+            };
+            is_of_people
+                && row.cells().count() > 1
+                && (has("age", is_an_age) || (sheet.wants("bed") && has("bed", is_a_code)) || row.sex("sex").is_some())
+        };
         let may_be_a_title = |row: &Row| match row.flaw() {
-            Some(Flaw::Lacks("name" | "given name")) => true,
+            Some(Flaw::Lacks("name" | "given name")) => !describes_somebody(row),
             Some(flaw) => flaw.is_a_doubt() || row.cells().count() == 1,
             None => row.cells().count() == 1 && row.cells().any(|(_, cell)| is_alarming(cell)),
         };
         let strays = sheet.rows().filter(may_be_a_title);
-        let strays = Vec::from_iter(strays.map(|row| Vec::from_iter(row.cells().map(|it| it.1)).join(", ")));
+        let quoted = |row: Row| match is_of_people && is_withheld(row) && row.cells().count() > 1 {
+            true => say!("unread.withheld_row", line = row.line()),
+            false => Vec::from_iter(row.cells().map(|it| it.1)).join(", "),
+        };
+        let strays = Vec::from_iter(strays.map(quoted));
         let titles = sheet.titles().iter().chain(&strays).map(String::as_str).filter(says_something);
         let groups =
             sheet.headings().iter().filter(|it| matches!(&it.usage, Usage::As(name) if name.ends_with("name")));

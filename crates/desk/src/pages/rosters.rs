@@ -436,9 +436,17 @@ pub async fn check_out(
     Path(id): Path<EntryId>,
     Form(typed): Form<Typed>,
 ) -> Outcome<Redirect> {
+    // A check-out ends only the values that its page showed, so beside a later one it would leave the guest listed.
+    let (view, seen) = (visit.device.read(id.record).await?, typed.seen());
+    let values = view.iter().zip(id.guest_field()).flat_map(|(view, field)| view.fields.get(&field)).flatten();
+    let is_stale = values.filter(|value| !value.removed).any(|value| value.by.is_some_and(|by| !seen.contains(&by)));
+    if is_stale && !visit.device.has_written(id.record, typed.key()).await {
+        let advice = say!("rosters.changed_since", name = typed.get("name"));
+        return Err(crate::problem::Problem::new(axum::http::StatusCode::CONFLICT, advice));
+    }
     keep_check_in(&visit.device, &id).await?;
     let edit = Edit { unset: id.guest_field().into_iter().collect(), ..Edit::default() };
-    let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
+    let written = visit.device.edit(id.record, edit, seen, typed.key()).await?;
     let next = format!("/rosters/{}", id.record);
     Ok(visit.wrote(&written, id, say!("sent.checked_out", name = typed.get("name")), &next).await)
 }

@@ -11,6 +11,7 @@ use super::icons::icon;
 use super::parts::{traits, traits_of};
 use crate::address::{Path, escaped};
 use crate::entry::{Entry, EntryId, Source};
+use crate::erased::Erased;
 use crate::people::Graph;
 use crate::problem::{Outcome, Problem};
 use crate::seen::local;
@@ -32,7 +33,8 @@ async fn sought(visit: &Visit, id: &str) -> Outcome<(String, String)> {
         return Ok((report.title(), traits_of(&report)));
     }
     let watch = Search { cards: &visit.desk.cards, device: &visit.device, id }.watch().await?;
-    let watch = watch.filter(|_| visit.sees_everybody()).ok_or_else(refusal)?;
+    let erased = Erased::read(&visit.device).await?;
+    let watch = watch.filter(|it| visit.sees_everybody() && !it.is_for_the_erased(&erased)).ok_or_else(refusal)?;
     Ok((watch.name.clone(), traits(watch.ages(), &watch.sex)))
 }
 

@@ -23,7 +23,7 @@ use crate::people::{self, Graph};
 use crate::privacy::{Caution, cautions};
 use crate::problem::Outcome;
 use crate::visit::{Visit, Visitor};
-use crate::watches::{Card, Ending, Match, Search, Sought, Watch, news_of};
+use crate::watches::{Card, Ending, Hidden, Match, Search, Sought, Watch, news_of};
 use crate::words::since;
 
 const INPUTS: &[Input] = &[NAME, AGE, SEX, CONTACT.labelled("family")];
@@ -45,7 +45,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         families.extend(Family::read(&visit, id, card, now).await?);
     }
     let matches = families.iter().flat_map(|family| {
-        let confirmed = family.watch.matches.iter().filter(|found| found.verdict == Some(true));
+        let confirmed = family.watch.shown().filter(|found| found.verdict == Some(true));
         let matches = family.to_check().take(MATCHES_SHOWN).chain(confirmed).map(|found| found.entry.clone());
         matches.chain(family.watch.report.map(EntryId::from))
     });
@@ -121,7 +121,25 @@ impl Family {
     }
 
     fn to_check(&self) -> impl Iterator<Item = &Match> {
-        self.watch.matches.iter().filter(|found| found.needs_attention(self.card.is_open()))
+        self.watch.shown().filter(|found| found.needs_attention(self.card.is_open()))
+    }
+
+    /// Tells of each erased match that the family may have heard of, and gives nothing of it away.
+    fn erased_matches(&self) -> Vec<Markup> {
+        let notice = |found: &Match| {
+            let noted = html! {
+                (hidden("erased", &found.entry.to_string()))
+                div.actions { button.primary { (icon("tick")) (say!("waiting.noted")) } }
+            };
+            html! {
+                section.candidate {
+                    p.eyebrow { (say!("waiting.erased")) }
+                    p { strong { (say!("waiting.erased_why")) } }
+                    (self.action("decide", noted))
+                }
+            }
+        };
+        self.watch.matches.iter().filter(|found| found.erased == Some(Hidden::Unread)).map(notice).collect()
     }
 
     fn action(&self, verb: &str, contents: Markup) -> Markup {
@@ -203,7 +221,7 @@ async fn open_card(
     now: i64,
 ) -> Outcome<Markup> {
     let Family { watch, card, report, .. } = family;
-    let with = |verdict| watch.matches.iter().filter(move |found| found.verdict == Some(verdict));
+    let with = |verdict| watch.shown().filter(move |found| found.verdict == Some(verdict));
     let (to_check, rejected) = (family.to_check().count(), with(false).count());
     // A search with no report is for the person whom staff have confirmed.
     let roots = match report {
@@ -218,7 +236,8 @@ async fn open_card(
         let position = person.iter().flat_map(|person| &person.entries).position(|entry| entry.id == found.entry);
         position.unwrap_or(usize::MAX)
     });
-    let mut matches = Vec::new();
+    let mut matches = family.erased_matches();
+    let is_alerting = to_check + matches.len() > 0;
     let listed = Vec::from_iter(family.to_check().take(MATCHES_SHOWN).chain(confirmed.into_iter().take(MATCHES_SHOWN)));
     // A confirmed match never stands without its later news, unless that is confirmed on this card too.
     let is_told_elsewhere = |found: &Match, news: &EntryId| {
@@ -237,7 +256,7 @@ async fn open_card(
         matches.push(candidate(family, found, shown, cautions.get(&found.entry), now));
     }
     Ok(html! {
-        article.card.watch.alert[to_check > 0] {
+        article.card.watch.alert[is_alerting] {
             (family.heading(roots.iter().find_map(|id| cautions.get(id)), visit.device.camp(), now))
             @if !card.is_open() { p.notice.warning { (icon("warning")) (say!("waiting.news_after_end", why = why_it_ended(&card.sought))) } }
             @if let Some(person) = &person { (parts::doubts(person)) }
@@ -390,6 +409,10 @@ pub async fn start(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Respo
 
 /// For a report the verdict is also written down, so that other shelters need not judge it again.
 pub async fn decide(Extension(visit): Visitor, Path(id): Path<String>, Form(typed): Form<Typed>) -> Outcome<Redirect> {
+    if let Some(erased) = typed.0.get("erased") {
+        search(&visit, &id).note_erasure(erased.parse()?).await?;
+        return Ok(Redirect::to("/waiting"));
+    }
     let (entry, same, name): (EntryId, _, _) =
         (typed.get("entry").parse()?, typed.get("same") == "yes", typed.get("name"));
     let mut next = Redirect::to("/waiting");

@@ -121,7 +121,7 @@ struct State {
     cards: BTreeMap<String, Card>,
     is_complete: bool,
     requested: BTreeSet<String>,
-    /// The searches for people who have been erased, which have no cards.
+    /// The entries that are erased, and the searches for people who are, which have no cards.
     erased: BTreeSet<String>,
 }
 
@@ -215,6 +215,10 @@ impl Cards {
         state.erased = erased;
     }
 
+    pub(super) fn is_erased(&self, id: &str) -> bool {
+        self.state().erased.contains(id)
+    }
+
     /// Pages run on other threads, and see all of these or none.
     pub(super) fn describe_all(&self, reports: Vec<(String, Sought)>) {
         let mut state = self.state();
@@ -230,11 +234,11 @@ impl Cards {
             let card = state.cards.entry(id.into()).or_insert_with(new);
             (card.is_stopped, card.is_end_noted) = (watch.is_stopped, watch.is_end_noted);
             card.has_row = true;
-            card.has_unread = watch.matches.iter().any(|found| found.is_unread);
-            card.has_undecided = watch.matches.iter().any(|found| found.verdict.is_none());
-            let mut undecided = watch.matches.iter().filter(|found| found.verdict.is_none());
+            card.has_unread = watch.matches.iter().any(|found| found.needs_attention(false));
+            card.has_undecided = watch.shown().any(|found| found.verdict.is_none());
+            let mut undecided = watch.shown().filter(|found| found.verdict.is_none());
             card.has_possible_match = undecided.any(|found| Some(found.entry.record) != watch.report);
-            card.has_confirmed = watch.matches.iter().any(|found| found.verdict == Some(true));
+            card.has_confirmed = watch.shown().any(|found| found.verdict == Some(true));
         } else if let Some(card) = state.cards.get_mut(id) {
             *card = Card { sought: std::mem::take(&mut card.sought), ..Card::default() };
         }

@@ -1,15 +1,78 @@
-//! The one rule for what a family's camp is told: every difference between what a card last said of an entry and what is
-//! known now. The rule does not ask which write made the difference, or in what order the writes arrived.
+//! The one rule for what a family's camp is told: every difference between what a card last said, of an entry or of the
+//! whole person, and what is known now. The rule does not ask which write made the difference, or in what order the
+//! writes arrived.
 
-use super::Match;
-use crate::entry::{Entry, Verdict};
+use super::{Match, Watch};
+use crate::entry::{Entry, EntryId, Verdict};
+use crate::ids::fingerprint;
+use crate::news::Person;
 
 /// What stands for the news of an entry that has expired, or has been withdrawn.
 pub const WITHDRAWN: &str = "withdrawn";
 
-/// Stands for what a card says of a match: its own news, and whether verdicts on its person differ.
+/// Stands for what a card says of a match: its own news, whether verdicts on its person differ, and its age and sex.
+/// A row from an earlier release has only the start of this.
 pub fn news_of(entry: &Entry, is_contested: bool) -> String {
-    entry.news() + if is_contested { "?" } else { "." }
+    entry.news() + if is_contested { "?" } else { "." } + &fingerprint([&*entry.ages.to_text(), &entry.sex])
+}
+
+/// What the records now say of the person sought. It can change while no entry's own words do, as when an older account
+/// becomes the latest again.
+#[derive(Default)]
+pub struct Whole {
+    /// Stands for the status and the place of the latest news.
+    pub gist: String,
+    /// The entries that have the latest news, each with its `news_of`, unless staff here need not be told of them.
+    pub latest: Vec<(EntryId, String)>,
+}
+
+impl Whole {
+    /// `is_no_news` says which entries staff here have seen already.
+    pub fn of(people: &[Person], is_no_news: impl Fn(&Entry) -> bool) -> Self {
+        let is_contested = people.iter().any(|person| person.is_contested);
+        let latest = || people.iter().flat_map(Person::latest);
+        // Where a missing person was last seen is news of the report alone.
+        let gist = |entry: &Entry| if entry.status() == "missing" { "missing".into() } else { entry.gist() };
+        let gists = std::collections::BTreeSet::from_iter(latest().map(gist));
+        Self {
+            gist: fingerprint(gists.iter().map(String::as_str)),
+            latest: latest()
+                .filter(|it| !is_no_news(it))
+                .map(|it| (it.id.clone(), news_of(it, is_contested)))
+                .collect(),
+        }
+    }
+}
+
+impl Watch {
+    /// Calls attention to the latest news if the whole person differs from the last run's. `before` has the matches
+    /// as they were until this run.
+    pub(super) fn learn(&mut self, whole: &Whole, before: &[Match], is_open: bool) {
+        let has_changed = self.whole.replace(whole.gist.clone()).is_some_and(|was| was != whole.gist);
+        // Whenever an entry joins the person or leaves, staff here have ruled so, or that entry has its own notice.
+        let was_linked = |entry: &EntryId| before.iter().any(|it| it.entry == *entry && it.is_linked);
+        let is_explained = self.matches.iter().any(|found| match found.erased {
+            Some(_) => found.needs_attention(is_open),
+            None if found.is_linked => {
+                let has_joined = found.verdict == Some(true) && !was_linked(&found.entry);
+                has_joined && whole.latest.iter().any(|(entry, _)| *entry == found.entry)
+            }
+            None => was_linked(&found.entry),
+        });
+        if !has_changed || is_explained {
+            return;
+        }
+        for (entry, news) in &whole.latest {
+            match self.matches.iter_mut().find(|found| found.entry == *entry) {
+                Some(found) => found.is_unread |= !found.needs_attention(is_open),
+                None => {
+                    let news = Some(news.clone());
+                    self.matches
+                        .insert(0, Match { news, is_linked: true, is_unread: true, ..Match::new(entry.clone()) });
+                }
+            }
+        }
+    }
 }
 
 /// What the records now say of one entry, as a search sees it.

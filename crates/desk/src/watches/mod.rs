@@ -25,6 +25,7 @@ use floodline_names::Person;
 use serde::{Deserialize, Serialize};
 
 pub use self::cards::{Card, Cards, Ending, Sought};
+pub use self::erased::Hidden;
 pub use self::known::news_of;
 pub use self::task::stand;
 use crate::age::Age;
@@ -60,6 +61,8 @@ pub struct Watch {
     pub is_end_noted: bool,
     /// The names that have been put to a shelter, or sent out to one, for the news from before it began.
     pub asked_names: BTreeSet<String>,
+    /// What the last run knew of the whole person, as `known::Whole` has it.
+    pub whole: Option<String>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -80,6 +83,9 @@ pub struct Match {
     /// That it is of the person sought, as it was when the entry was found by its name.
     #[serde(default)]
     pub probability: Option<f32>,
+    /// Set while an erasure hides the entry. No run changes such a match.
+    #[serde(default)]
+    pub erased: Option<Hidden>,
 }
 
 /// How far a match's whole record has got.
@@ -101,12 +107,16 @@ impl Match {
             is_unread: false,
             record: Sending::NotAsked,
             probability: None,
+            erased: None,
         }
     }
 
     /// A search that has ended asks for no verdict on what it had offered.
     pub fn needs_attention(&self, is_open: bool) -> bool {
-        self.is_unread || (is_open && self.verdict.is_none())
+        match self.erased {
+            Some(hidden) => hidden == Hidden::Unread,
+            None => self.is_unread || (is_open && self.verdict.is_none()),
+        }
     }
 }
 
@@ -120,15 +130,25 @@ impl Watch {
         crate::matching::person(vec![self.name.clone()], self.ages(), &self.sex, "", "")
     }
 
+    /// The matches that no erasure hides.
+    pub fn shown(&self) -> impl Iterator<Item = &Match> {
+        self.matches.iter().filter(|found| found.erased.is_none())
+    }
+
     /// Whether staff have confirmed any entry but the report itself.
     pub fn has_confirmed(&self) -> bool {
-        self.matches.iter().any(|found| found.verdict == Some(true) && Some(found.entry.record) != self.report)
+        self.shown().any(|found| found.verdict == Some(true) && Some(found.entry.record) != self.report)
+    }
+
+    /// A search goes on if staff stopped looking because of a match that no longer stands.
+    fn resume_if_unconfirmed(&mut self, had_confirmed: bool) {
+        self.is_stopped &= self.has_confirmed() || !had_confirmed;
     }
 
     /// The matches whose turn it is to be sent for.
     fn awaited(&self) -> impl Iterator<Item = &Match> {
         let is_wanted = |found: &&Match| found.record != Sending::Whole && found.verdict != Some(false);
-        self.matches.iter().filter(is_wanted).take(FETCHES_A_ROUND)
+        self.shown().filter(is_wanted).take(FETCHES_A_ROUND)
     }
 }
 
@@ -169,17 +189,30 @@ impl Search<'_> {
     pub async fn decide(&self, entry: EntryId, same: bool, shown: Option<String>) -> Outcome<()> {
         let decide = move |watch: &mut Watch| {
             for found in watch.matches.iter_mut().filter(|found| found.entry == entry) {
-                (found.verdict, found.is_unread) = (Some(same), false);
-                found.news = shown.clone().or(found.news.take());
+                if found.erased.is_none() {
+                    (found.verdict, found.is_unread) = (Some(same), false);
+                    found.news = shown.clone().or(found.news.take());
+                }
             }
         };
         self.edit_and_run(decide).await
     }
 
+    /// Staff have read that this match has been erased.
+    pub async fn note_erasure(&self, entry: EntryId) -> Outcome<()> {
+        let note = move |watch: &mut Watch| {
+            for found in watch.matches.iter_mut().filter(|it| it.entry == entry && it.erased == Some(Hidden::Unread)) {
+                found.erased = Some(Hidden::Noted);
+            }
+        };
+        self.edit_and_run(note).await
+    }
+
     /// Puts the matches that were rejected before staff again.
     pub async fn reconsider(&self) -> Outcome<()> {
         let reconsider = |watch: &mut Watch| {
-            watch.matches.iter_mut().filter(|found| found.verdict == Some(false)).for_each(|it| it.verdict = None);
+            let rejected = watch.matches.iter_mut().filter(|it| it.verdict == Some(false) && it.erased.is_none());
+            rejected.for_each(|it| it.verdict = None);
         };
         self.edit_and_run(reconsider).await
     }

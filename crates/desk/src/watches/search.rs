@@ -6,11 +6,12 @@ use floodline_api::{Reading, RecordView, Scope};
 use floodline_fleet::Role;
 use floodline_names::Person;
 
-use super::known::{Known, WITHDRAWN, news_of};
+use super::known::{Known, WITHDRAWN, Whole, news_of};
 use super::schedule::{Interests, Urgency};
 use super::{Cards, Ending, Match, Search, Sending, Sought, Watch};
 use crate::device::{Depth, Device};
 use crate::entry::{Entry, EntryId, Source, Verdict, is_a_void_stay};
+use crate::erased::Erased;
 use crate::matching::{Candidate, candidates};
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER, without_hidden_notes};
 use crate::problem::Outcome;
@@ -40,6 +41,8 @@ struct Findings {
     void: BTreeSet<EntryId>,
     /// Every entry that was linked or had a likely name, whether or not it was offered.
     looked_at: BTreeSet<EntryId>,
+    /// Nothing while no entry of the person is here.
+    whole: Option<Whole>,
 }
 
 impl Findings {
@@ -60,7 +63,7 @@ impl Findings {
     /// which staff have given meanwhile is overruled.
     fn add_to(&self, watch: &mut Watch, before: &[Match], is_reunited: bool) {
         let is_open = !watch.is_stopped && !is_reunited;
-        let had_confirmed = watch.has_confirmed();
+        let (had_confirmed, until_now) = (watch.has_confirmed(), watch.matches.clone());
         watch.matches.retain(|found| found.verdict.is_some() || !self.void.contains(&found.entry));
         let mut listed: BTreeSet<_> = watch.matches.iter().map(|found| found.entry.clone()).collect();
         let arrivals = self.offered.iter().filter(|&entry| listed.insert(entry.clone()));
@@ -70,13 +73,17 @@ impl Findings {
         let before: BTreeMap<_, _> = before.iter().map(|found| (&found.entry, found.verdict)).collect();
         // The ending itself tells of a report that is marked as reunited.
         let reunion = watch.report.filter(|_| is_reunited).map(EntryId::from);
-        for found in watch.matches.iter_mut().filter(|it| before.get(&it.entry).is_none_or(|was| *was == it.verdict)) {
+        let is_as_read = |it: &Match| before.get(&it.entry).is_none_or(|was| *was == it.verdict);
+        let is_all_as_read = watch.matches.iter().all(is_as_read);
+        for found in watch.matches.iter_mut().filter(|it| it.erased.is_none() && is_as_read(it)) {
             if let Some(known) = self.known.get(&found.entry).filter(|_| Some(&found.entry) != reunion.as_ref()) {
                 found.learn(known, is_open);
             }
         }
-        // Staff stopped looking because of a match that no longer stands.
-        watch.is_stopped &= watch.has_confirmed() || !had_confirmed;
+        if let Some(whole) = self.whole.as_ref().filter(|_| is_all_as_read) {
+            watch.learn(whole, &until_now, is_open);
+        }
+        watch.resume_if_unconfirmed(had_confirmed);
         watch.is_end_noted &= is_reunited;
     }
 }
@@ -128,7 +135,11 @@ impl Search<'_> {
         let is_open = sought.as_ref().is_some_and(|sought| sought.ending.is_none()) && !watch.is_stopped;
         let is_followed = sought.as_ref().is_some_and(|sought| sought.ending != Some(Ending::Expired));
         let is_reunited = is_followed && sought.as_ref().is_some_and(|sought| sought.ending.is_some());
-        let is_missing = !is_followed || self.follow_links(&watch, report.as_ref(), &mut findings).await?;
+        // A status that is put back keeps its first writer's stamp, so this goes by the update that wrote the value.
+        let mut writers = view.iter().flat_map(|view| view.values("status")).filter_map(|status| status.by);
+        let is_status_from_here = writers.all(|by| by.writer.device == device.handle.claims().device);
+        let is_missing =
+            !is_followed || self.follow_links(&watch, report.as_ref(), is_status_from_here, &mut findings).await?;
         if is_reunited {
             let is_news = |id: &EntryId| findings.known.get(id).is_some_and(|known| !known.is_outdated);
             findings.offered.retain(|id| is_news(id) && Some(id) != report.as_ref().map(|report| &report.id));
@@ -144,7 +155,7 @@ impl Search<'_> {
             self.match_names(&person, &watch, report.as_ref(), urgency, &mut findings).await?;
         }
         let may_be_void = |it: &&Match| is_open && it.verdict.is_none() && it.entry.guest.is_some();
-        for Match { entry, .. } in watch.matches.iter().filter(may_be_void) {
+        for Match { entry, .. } in watch.shown().filter(may_be_void) {
             if !findings.has_read(entry)
                 && device.read(entry.record).await?.is_some_and(|it| is_a_void_stay(&it, entry))
             {
@@ -152,17 +163,42 @@ impl Search<'_> {
             }
         }
         let entries = std::mem::take(&mut findings.looked_at).into_iter().collect();
-        if is_followed && (row.is_some() || !findings.offered.is_empty()) {
-            self.edit(move |row| findings.add_to(row, &watch.matches, is_reunited)).await?;
+        // A reunion gets a row, so that its undoing is a difference.
+        if is_followed && (row.is_some() || !findings.offered.is_empty() || (is_reunited && !is_imported)) {
+            self.keep(findings, watch, is_reunited).await?;
         }
         Ok(Interests { person, entries, is_imported })
     }
 
+    /// Adds the findings to the row, which was `before` as the run began.
+    async fn keep(&self, findings: Findings, before: Watch, is_reunited: bool) -> Outcome<()> {
+        let mut after = before.clone();
+        findings.add_to(&mut after, &before.matches, is_reunited);
+        if after == before {
+            return Ok(());
+        }
+        // An erasure may have come during the run, and what it hid must not be taken for news.
+        let erased = Erased::read(self.device).await?;
+        let keep = move |row: &mut Watch| {
+            if !row.is_for_the_erased(&erased) {
+                row.follow_erasures(&erased);
+                findings.add_to(row, &before.matches, is_reunited);
+            }
+        };
+        self.edit(keep).await.map(drop)
+    }
+
     /// Offers whatever is linked to the report, or to a confirmed match, under any name. It returns false for an
     /// imported person who had been found by the time that they were imported.
-    async fn follow_links(&self, watch: &Watch, report: Option<&Entry>, findings: &mut Findings) -> Outcome<bool> {
+    async fn follow_links(
+        &self,
+        watch: &Watch,
+        report: Option<&Entry>,
+        is_status_from_here: bool,
+        findings: &mut Findings,
+    ) -> Outcome<bool> {
         let mut graph = Graph::around(self.device, report.into_iter().cloned().collect(), self.device.now()).await?;
-        let confirmed = watch.matches.iter().filter(|found| found.verdict == Some(true));
+        let confirmed = watch.shown().filter(|found| found.verdict == Some(true));
         let confirmed: BTreeSet<_> = confirmed.map(|found| found.entry.clone()).collect();
         graph.look_up(self.device, confirmed.clone()).await?;
         let roots = report.map_or_else(|| confirmed.iter().collect(), |report| vec![&report.id]);
@@ -170,7 +206,7 @@ impl Search<'_> {
         let here = self.device.handle.claims().device;
         let undone = people.iter().flat_map(|person| graph.undone(person));
         let undone = BTreeMap::from_iter(undone.map(|(own, other)| (&other.id, (own, other))));
-        for id in watch.matches.iter().map(|found| &found.entry).chain(undone.keys().copied()) {
+        for id in watch.shown().map(|found| &found.entry).chain(undone.keys().copied()) {
             findings.looked_at.insert(id.clone());
             let Some(report) = report else {
                 // With no report, the verdicts are this desk's own. Two that are now known to be two people need another look.
@@ -213,6 +249,14 @@ impl Search<'_> {
         let history = report.map(|report| imported_history(report, &graph, self.device.now())).unwrap_or_default();
         let is_history = |entry: &Entry| history.contains(&entry.id);
         let is_contested = people.iter().any(|person| person.is_contested);
+        // A reunion has its own notice, and staff know whom they have called missing at this desk.
+        let is_no_news = |entry: &Entry| {
+            let is_the_report = report.is_some_and(|report| report.id == entry.id);
+            is_history(entry)
+                || (is_the_report && entry.status() == "reunited")
+                || (is_the_report && entry.status() == "missing" && is_status_from_here)
+        };
+        findings.whole = (!people.is_empty()).then(|| Whole::of(&people, is_no_news));
         let linked = roots.into_iter().flat_map(|id| graph.possibly(id)).collect::<BTreeSet<_>>();
         for id in linked.iter().copied().chain(&confirmed) {
             findings.looked_at.insert(id.clone());

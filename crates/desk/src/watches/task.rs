@@ -17,6 +17,7 @@ use super::sweep::{Progress, Sweep};
 use super::{Cards, Search, Sought, WATCH, Watch, arrivals};
 use crate::device::Device;
 use crate::entry::Entry;
+use crate::erased::Erased;
 use crate::imported::BORN;
 use crate::problem::Outcome;
 
@@ -230,6 +231,8 @@ impl Task {
     /// Queues the searches that a write may concern, and a new one if it files a report that stands here.
     async fn note(&mut self, device: &Device, change: &Change) -> Outcome<()> {
         let record = change.record();
+        // A verdict may have freed a straggler.
+        self.must_read_all |= self.cards.is_erased(&record.to_string());
         let (is_missing, is_imported) = (says_missing(change), is_import(change));
         let is_new_report = change.created() == Some(Kind::Person);
         let (person, urgency) = wake_searches(change, &mut self.schedule, &mut self.unmatched, &mut self.unread);
@@ -289,7 +292,7 @@ impl Task {
 
     /// Makes a card for every row and every open report that stands here, and queues them all.
     async fn read_all(&mut self, device: &Device) -> Outcome<()> {
-        super::erased::forget(device, &self.cards).await?;
+        super::erased::follow(device, &self.cards, Erased::read(device).await?).await?;
         self.adopt_camps().await?;
         let cards = self.cards.clone();
         let read_rows = device.rows(move |rows| {

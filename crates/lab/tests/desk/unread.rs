@@ -292,3 +292,14 @@ fn text_that_an_earlier_release_imported_waits_too() {
     laptop.says(&["clear", "earlier"]);
     assert!(placed(&laptop) == [true; 4] && is_placed(&laptop, "Hana Sato") && waiting(&laptop).is_empty());
 }
+
+#[test]
+fn a_place_or_a_contact_that_an_earlier_release_imported_waits_too() {
+    let (importer, laptop) = (Laptop::start(), Laptop::start());
+    give(&importer, "rosters", "place,name,age\nFerry hall (vainajat),Ana Ruiz,40\nFerry hall,Chen Wei,50\n");
+    let people = "name,age,status,place,contact\nKofi Mensah,60,alive,Ferry hall,älä kerro\n\
+        Olga Petrova,70,alive,Ferry hall,0712 345678\n";
+    give(&importer, "people", people);
+    copy_as_an_earlier_release(&importer, &laptop);
+    assert_eq!(placed(&laptop), [false, true, false, true]);
+}

@@ -163,3 +163,40 @@ fn a_camp_that_has_only_a_sighting_is_told_of_each_change_of_status() {
     reads(&south, "injured");
     assert!(!north.page("/messages").text().contains(CHANGED));
 }
+
+#[test]
+fn a_reunion_that_another_camp_undoes_is_announced() {
+    for is_marked_here in [true, false] {
+        let (mut north, south) = Laptop::two_camps();
+        let report = north.reports();
+        north.exchange_with(&south);
+        if is_marked_here { &north } else { &south }.record(report).send("/reunite", &[]);
+        north.comes_to_say("/waiting?ended=", "marked as reunited");
+        north.exchange_with(&south);
+        north.comes_to_say("/waiting?ended=", "marked as reunited");
+        south.record(report).send("/undo-reunion", &[]);
+        is_told(&north, "News on the report");
+    }
+}
+
+#[test]
+fn a_death_that_becomes_the_latest_news_again_is_announced_though_no_entry_reads_differently() {
+    let (mut north, mut south) = Laptop::two_camps();
+    let report = north.reports();
+    north.form(report).send("/edit", &[("status", "dead")]);
+    is_told(&north, "News on the report");
+    north.sees(report, "alive", "Clinic", &[]);
+    is_told(&north, "Clinic");
+    north.exchange_with(&south);
+    let edits = |south: &Laptop| _ = ["alive", "dead"].map(|it| south.form(report).send("/edit", &[("status", it)]));
+    Laptop::apart([&mut north, &mut south], |_| {}, edits);
+    north.comes_to_say("/waiting", "There is news for 1 family");
+}
+
+#[test]
+fn a_corrected_age_of_a_confirmed_match_is_announced() {
+    let (mut north, south) = Laptop::two_camps();
+    let (_, sighting) = confirmed(&mut north, &south);
+    south.form(sighting).send("/edit", &[("age", "19")]);
+    is_told(&north, "Confirmed, and has news");
+}

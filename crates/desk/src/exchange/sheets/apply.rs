@@ -1,9 +1,11 @@
 //! Carries out a plan in batches. A row's values and its mark are in one write, so an import can stop anywhere, and
 //! importing the file again does the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{CAMP, Create, Edit, EntryId, IMPORT_KEY, ITEM, Kind, MAX_FIELDS, Place, RecordId, Request};
+use floodline_api::{
+    CAMP, Create, Edit, EntryId, IMPORT_KEY, ITEM, Kind, MAX_FIELDS, Place, RecordId, Request, is_long_value,
+};
 
 use super::plan::{Decision, Fields, Roster, Write, place_fields};
 use super::twins::record_key;
@@ -38,13 +40,20 @@ fn create(kind: Kind, mut fields: Fields, own_camp: &str) -> Request {
     Request::Create(Create { kind, about: None, fields, key })
 }
 
-/// Reports each decision, and writes it unless the run `is_dry`. Gives the lines of the rows that were left out.
-pub async fn apply(import: &Import, mut plan: impl Iterator<Item = Decision>, is_dry: bool) -> Outcome<Vec<u64>> {
-    let (mut new_rosters, mut left_out) = (BTreeMap::new(), Vec::new());
+/// The lines of the rows that were not written. One that may be of an erased guest or of a namesake is in both sets.
+#[derive(Default)]
+pub struct Unwritten {
+    pub left_out: BTreeSet<u64>,
+    pub erased: BTreeSet<u64>,
+}
+
+/// Reports each decision, and writes it unless the run `is_dry`.
+pub async fn apply(import: &Import, mut plan: impl Iterator<Item = Decision>, is_dry: bool) -> Outcome<Unwritten> {
+    let (mut new_rosters, mut unwritten) = (BTreeMap::new(), Unwritten::default());
     loop {
         let mut batch: Vec<_> = plan.by_ref().take(ROWS_A_BATCH).collect();
         if batch.is_empty() {
-            return Ok(left_out);
+            return Ok(unwritten);
         }
         let mut failures = BTreeMap::new();
         if !is_dry {
@@ -62,7 +71,9 @@ pub async fn apply(import: &Import, mut plan: impl Iterator<Item = Decision>, is
             if let Some((name, unread)) = waits.filter(|_| fate.is_ok()) {
                 import.list_waiting(&name, unread, true);
             }
-            left_out.extend(fate.as_ref().is_err_and(|problem| !problem.is_erased()).then_some(line));
+            let known = fate.as_ref().map_or_else(|it| it.is_erased().then_some(Fate::Erased), |&fate| Some(fate));
+            unwritten.left_out.extend(Fate::is_left_out(known).then_some(line));
+            unwritten.erased.extend(matches!(known, Some(Fate::Erased | Fate::PerhapsErased)).then_some(line));
             stop = stop.and(import.tally(line, fate));
         }
         stop?;
@@ -116,19 +127,24 @@ async fn write(
     run(import, check_outs.collect(), failures).await;
 }
 
+/// A write's long values are stored as one text, which an erasure can destroy only whole. So a pack has those of at most
+/// one guest.
 fn packs(roster: RecordId, guests: Vec<(usize, Fields)>) -> Vec<Job> {
-    let (mut packs, mut bytes) = (Vec::<(Fields, Vec<usize>)>::new(), 0);
+    let (mut packs, mut bytes, mut has_text) = (Vec::<(Fields, Vec<usize>)>::new(), 0, false);
     for (at, fields) in guests {
         let size: usize = fields.iter().map(|(field, value)| field.len() + value.to_string().len()).sum();
+        let is_long = fields.iter().any(|(field, value)| is_long_value(field, value));
         bytes += size;
-        match packs.last_mut().filter(|(pack, _)| bytes <= PACK_BYTES && pack.len() + fields.len() <= MAX_FIELDS) {
+        let has_room = |pack: &Fields| bytes <= PACK_BYTES && pack.len() + fields.len() <= MAX_FIELDS;
+        match packs.last_mut().filter(|(pack, _)| has_room(pack) && !(has_text && is_long)) {
             Some((pack, rows)) => {
+                has_text |= is_long;
                 pack.extend(fields);
                 rows.push(at);
             }
             None => {
                 packs.push((fields, vec![at]));
-                bytes = size;
+                (bytes, has_text) = (size, is_long);
             }
         }
     }

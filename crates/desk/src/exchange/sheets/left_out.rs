@@ -1,27 +1,26 @@
 //! What a row that is left out still does. A request for "do not disclose" protects its person, and a death or text that
 //! was not understood keeps them from being called alive.
 //!
-//! These go on the entries that have the row's name. If there are none, a request or a death gets a sighting of its own,
-//! with no status and no place, which covers whoever is entered under that name later. A PFIF element also reaches its person
-//! by their id, so it needs no name.
+//! These go on the entries that have the row's name. If there are none, they get one of the `stand_ins`. A PFIF element
+//! also reaches its person by their id, so it needs no name.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Create, Edit, EntryId, Kind, RecordId, RecordView, Request, SAME, WITHHELD, WITHHELD_AS};
+use floodline_api::{Edit, EntryId, RecordId, RecordView, Request, WITHHELD, WITHHELD_AS};
 use floodline_names::Agreement;
-use floodline_sheets::{Flaw, Row, Sheet, comparable, one_line};
+use floodline_sheets::{Flaw, Row, Sheet, UNDECODED, comparable, one_line};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::cells::digest;
 use super::people::{ASKED_TO_WITHHOLD, elements};
-use super::plan::Fields;
-use super::{people, rows, stay};
+use super::{is_alarming, people, rows, stand_ins, stay};
 use crate::age::Age;
-use crate::device::{Extent, Purpose};
+use crate::device::{Device, Extent, Purpose};
 use crate::entry::Entry;
-use crate::exchange::Import;
 use crate::exchange::pfif::{Element, our_status, source_of};
 use crate::exchange::understanding::{Reader, unread_in};
+use crate::exchange::{BATCH, Import};
 use crate::fields::seen;
 use crate::imported::import_key;
 use crate::people::YEARS_OUT_FOR_A_STRANGER;
@@ -29,20 +28,26 @@ use crate::problem::Outcome;
 use crate::unread::{Clearing, Unread};
 
 /// What a row says that must outlast it, and of whom, as far as the row can be read.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Facts {
     pub line: u64,
     /// For a PFIF element: the key of its person's id, or their record if the id is one of this fleet's.
-    person: Vec<EntryId>,
-    name: String,
-    age: String,
-    sex: &'static str,
-    withholds: bool,
-    is_dead: bool,
+    pub(super) person: Vec<EntryId>,
+    pub(super) name: String,
+    pub(super) age: String,
+    pub(super) sex: String,
+    pub(super) withholds: bool,
+    pub(super) is_dead: bool,
+    /// The code of its import, and what stands for its cells.
+    import: String,
+    pub(super) source: [u32; 2],
     /// The whole row, if it tells of a death or has text that is neither understood nor cleared.
-    unread: Unread,
+    text: Option<String>,
+    /// It gets a stand-in if no entry has its name.
+    covers_later_entries: bool,
+    pub(super) row_keys: Vec<EntryId>,
     /// The lines of the file that could be of the same person.
-    namesakes: Vec<u64>,
+    pub(super) namesakes: Vec<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -58,8 +63,18 @@ impl Facts {
     }
 
     fn person(row: Row, now: i64) -> Self {
-        let name = rows::name(row).unwrap_or_default();
-        Self { line: row.line(), name, age: rows::age(row, now), sex: rows::sex(row), ..Self::default() }
+        let decoded = |text: String| if text.contains(UNDECODED) { String::new() } else { text };
+        let (name, age) = (decoded(rows::name(row).unwrap_or_default()), decoded(rows::age(row, now)));
+        Self { line: row.line(), name, age, sex: rows::sex(row).into(), ..Self::default() }
+    }
+
+    fn unread(&self) -> Unread {
+        self.text.as_ref().map(|text| Unread::left_out(&self.import, self.line, self.source, text)).unwrap_or_default()
+    }
+
+    /// For a row that may be of somebody who has been erased, so that nothing of it may be quoted.
+    pub fn without_its_text(self) -> Self {
+        Self { text: self.text.as_ref().map(|_| say!("exchange.row_not_quoted")), covers_later_entries: false, ..self }
     }
 
     /// Who a PFIF person is.
@@ -70,7 +85,8 @@ impl Facts {
         };
         let sex =
             [("female", "f"), ("male", "m")].into_iter().find(|it| it.0 == person.get("sex")).unwrap_or_default().1;
-        Self { line: person.line, name, age: person.get("age").into(), sex, ..Self::default() }
+        let name = if name.contains(UNDECODED) { String::new() } else { name };
+        Self { line: person.line, name, age: person.get("age").into(), sex: sex.into(), ..Self::default() }
     }
 
     /// The facts of a PFIF person or note, if it has any. `who` is its person, as far as the file has described them.
@@ -85,14 +101,18 @@ impl Facts {
             line: element.line,
             person: key.into_iter().chain(source_of(id)).collect(),
             is_dead,
-            unread: Unread::left_out(code, element.line, source_of_element(element), &text),
+            import: code.into(),
+            source: source_of_element(element),
+            // A person's own description comes again with them.
+            covers_later_entries: is_dead || element.is_note || is_alarming(&text),
+            text: Some(text),
             ..who
         })
     }
 
     /// The entries that these facts are about, with their records.
-    async fn entries(&self, import: &Import) -> Outcome<Vec<(Entry, RecordView)>> {
-        let (Import { device, now, .. }, mut entries) = (import, BTreeMap::new());
+    pub(super) async fn entries(&self, device: &Device) -> Outcome<Vec<(Entry, RecordView)>> {
+        let (now, mut entries) = (device.now(), BTreeMap::new());
         let hits = if self.name.is_empty() {
             Vec::new()
         } else {
@@ -100,7 +120,7 @@ impl Facts {
         };
         for hit in hits {
             let entry =
-                Entry::of_hit(&hit, *now).filter(|it| it.could_be(self.ages(), self.sex, YEARS_OUT_FOR_A_STRANGER));
+                Entry::of_hit(&hit, now).filter(|it| it.could_be(self.ages(), &self.sex, YEARS_OUT_FOR_A_STRANGER));
             entries.extend(entry.zip(hit.summary).map(|it| (it.0.id.clone(), it)));
         }
         let (keys, own): (Vec<_>, Vec<_>) = self.person.iter().cloned().partition(EntryId::is_a_key);
@@ -108,26 +128,40 @@ impl Facts {
         for id in imported.into_iter().map(|pair| pair.1).chain(own) {
             let Some(view) = device.read(id.record).await? else { continue };
             // Another person's note may name this one as a duplicate.
-            let entry =
-                Entry::new(id.clone(), &view, *now).filter(|it| it.about.is_none() || self.person.contains(&id));
+            let entry = Entry::new(id.clone(), &view, now).filter(|it| it.about.is_none() || self.person.contains(&id));
             entries.extend(entry.map(|entry| (id, (entry, view))));
         }
         Ok(entries.into_values().filter(|(entry, _)| !entry.expired).collect())
     }
 
-    fn mark(&self) -> [(&'static str, Value); 3] {
+    pub(super) fn mark(&self) -> [(&'static str, Value); 3] {
         [(WITHHELD, json!(true)), (ASKED_TO_WITHHOLD, json!(true)), (WITHHELD_AS, json!([self.name]))]
     }
 
-    fn stand_in(&self, marks: Fields) -> Request {
-        let texts =
-            [("name", &*self.name), ("age", &self.age), ("sex", self.sex), ("text", &say!("exchange.stand_in"))];
-        let texts = texts.map(|(field, text)| (field, Value::from(text))).into_iter().filter(|it| it.1 != "");
-        let fields = texts.chain(self.mark().into_iter().filter(|_| self.withholds)).map(|it| (it.0.into(), it.1));
-        let links = self.person.iter().map(|person| (format!("{SAME}{person}"), true.into()));
-        let fields = fields.chain(marks).chain(links).collect();
-        Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None })
+    /// Whether the entry has yet to be marked for this row. An entry is marked only once, so that a lifting stands.
+    fn is_a_new_mark(&self, entry: &Entry, view: &RecordView) -> bool {
+        self.withholds && !entry.is_withheld() && !view.fields.contains_key(&entry.id.mark(ASKED_TO_WITHHOLD))
     }
+
+    /// The write that gives an entry these facts, unless it has them, and the text that it then waits for.
+    fn edit(&self, entry: &Entry, view: &RecordView) -> (Option<Request>, Option<Unread>) {
+        let is_new = self.is_a_new_mark(entry, view);
+        let (mut set, waiting) = self.unread().marks(&entry.id, Some(view), &Clearing::default());
+        set.extend(self.mark().into_iter().filter(|_| is_new).map(|(mark, value)| (entry.id.mark(mark), value)));
+        let seen = Some(seen(view, |field| is_new && field.starts_with(&entry.id.mark(WITHHELD))));
+        ((!set.is_empty()).then(|| Request::Edit(view.id, Edit { set, seen, ..Edit::default() })), waiting)
+    }
+
+    /// Writes these facts on that entry, if they are about it.
+    pub(super) async fn put_on(&self, device: &Device, id: &EntryId) -> Outcome<()> {
+        let entries = self.entries(device).await?;
+        let edits = entries.iter().filter(|(entry, _)| entry.id == *id).filter_map(|it| self.edit(&it.0, &it.1).0);
+        write(device, edits.collect()).await
+    }
+}
+
+async fn write(device: &Device, writes: Vec<Request>) -> Outcome<()> {
+    device.write_all(writes).await.into_iter().try_for_each(|written| written.map(drop))
 }
 
 /// Stands for what a PFIF element says, whatever its dates are and whether or not it has an id.
@@ -148,15 +182,25 @@ pub fn read(sheet: &Sheet, reader: &Reader, import: &Import) -> Vec<Facts> {
             false => people::status(row, import.now) == Ok(Some("dead")),
         };
         let may_be_dead = ["status", "died"].iter().any(|it| stay::may_tell_of_a_death(row.text(it)));
-        let waits = || reader.unread(row).marks(&RecordId::default().into(), None, &import.clearing).1.is_some();
-        let (is_unread, withholds) = (is_dead || may_be_dead || waits(), rows::is_withheld(row));
-        let text = || one_line(&Vec::from_iter(row.cells().map(|it| it.1)).join(", "));
-        let unread = is_unread.then(|| Unread::left_out(&reader.import, row.line(), rows::source(row), &text()));
-        (is_unread || withholds).then(|| Facts {
-            withholds,
-            is_dead,
-            unread: unread.unwrap_or_default(),
-            ..Facts::person(row, import.now)
+        let (unread, withholds) = (reader.unread(row), rows::is_withheld(row));
+        let waits = unread.marks(&RecordId::default().into(), None, &import.clearing).1.is_some();
+        let (may_be_dead, is_unread) = (is_dead || may_be_dead, is_dead || may_be_dead || waits);
+        (is_unread || withholds).then(|| {
+            let text = one_line(&Vec::from_iter(row.cells().map(|it| it.1)).join(", "));
+            // A title is nobody, and a list that lacks all its statuses will be imported again whole.
+            let is_set_aside =
+                row.flaw().is_some_and(Flaw::is_a_doubt) || !(sheet.wants("left") || sheet.has("status"));
+            let by_text = stand_ins::key_of_text(row, &unread).filter(|_| !may_be_dead);
+            Facts {
+                withholds,
+                is_dead,
+                import: reader.import.clone(),
+                source: rows::source(row),
+                covers_later_entries: withholds || may_be_dead || !is_set_aside || is_alarming(&text),
+                text: is_unread.then_some(text),
+                row_keys: [stand_ins::key_of_cells(row)].into_iter().chain(by_text).collect(),
+                ..Facts::person(row, import.now)
+            }
         })
     };
     let mut all = Vec::from_iter(sheet.rows().filter(is_in_this_table).filter_map(facts));
@@ -175,7 +219,7 @@ pub fn read(sheet: &Sheet, reader: &Reader, import: &Import) -> Vec<Facts> {
 
 /// The same for Person Finder's CSV, in which every row that asks for "do not disclose" is left out.
 pub fn read_person_finders(sheet: &Sheet) -> Vec<Facts> {
-    let facts = |person: Element| Facts { withholds: true, ..Facts::pfif_person(&person) };
+    let facts = |person: Element| Facts { withholds: true, covers_later_entries: true, ..Facts::pfif_person(&person) };
     let asking = sheet.rows().filter(is_in_this_table).filter(|&row| rows::is_withheld(row));
     asking.filter_map(|row| elements(row).into_iter().next()).map(facts).collect()
 }
@@ -183,32 +227,28 @@ pub fn read_person_finders(sheet: &Sheet) -> Vec<Facts> {
 /// Stores the facts of each line that was `left_out`. An entry gets each only once, so importing the file again undoes no
 /// lifting and no clearing. If the run `is_dry`, nothing is written.
 pub async fn honour(import: &Import, all: &[Facts], left_out: &BTreeSet<u64>, is_dry: bool) -> Outcome<Honoured> {
-    let (mut honoured, uncleared) = (Honoured::default(), Clearing::default());
+    let (mut honoured, mut writes, mut names) = (Honoured::default(), Vec::new(), BTreeSet::new());
     for facts in all.iter().filter(|it| left_out.contains(&it.line)) {
-        let Facts { line, name, person, withholds, unread, namesakes, .. } = facts;
+        let Facts { line, name, person, withholds, namesakes, .. } = facts;
+        // A row must find what an earlier row of its name has written.
+        if !names.insert(comparable(name)) || writes.len() >= BATCH {
+            write(&import.device, std::mem::take(&mut writes)).await?;
+            names = [comparable(name)].into();
+        }
         let mut is_here = namesakes.iter().any(|line| !left_out.contains(line));
-        let (mut is_protected, mut writes, mut waits) = (is_here, Vec::new(), None);
-        for (entry, view) in &facts.entries(import).await? {
-            let is_new =
-                *withholds && !entry.is_withheld() && !view.fields.contains_key(&entry.id.mark(ASKED_TO_WITHHOLD));
-            (is_here, is_protected) = (true, is_protected || is_new || entry.is_withheld());
-            let (mut set, waiting) = unread.marks(&entry.id, Some(view), &uncleared);
+        let (mut is_protected, mut waits) = (is_here, None);
+        for (entry, view) in &facts.entries(&import.device).await? {
+            (is_here, is_protected) = (true, is_protected || facts.is_a_new_mark(entry, view) || entry.is_withheld());
+            let (edit, waiting) = facts.edit(entry, view);
             waits = waits.or(waiting.map(|unread| (entry.title(), unread)));
-            set.extend(facts.mark().into_iter().filter(|_| is_new).map(|(mark, value)| (entry.id.mark(mark), value)));
-            if !set.is_empty() {
-                let seen = Some(seen(view, |field| is_new && field.starts_with(&entry.id.mark(WITHHELD))));
-                writes.push(Request::Edit(view.id, Edit { set, seen, ..Edit::default() }));
-                honoured.marked.insert(entry.id.clone());
-            }
+            honoured.marked.extend(edit.is_some().then(|| entry.id.clone()));
+            writes.extend(edit.filter(|_| !is_dry));
         }
         let is_identified = !name.is_empty() || !person.is_empty();
-        if !is_here && is_identified && (*withholds || facts.is_dead) {
-            let (marks, waiting) = unread.marks(&RecordId::default().into(), None, &uncleared);
+        if !is_here && is_identified && facts.covers_later_entries {
+            let (marks, waiting) = facts.unread().marks(&RecordId::default().into(), None, &Clearing::default());
             (is_protected, waits) = (true, waiting.map(|unread| (name.clone(), unread)));
-            writes.push(facts.stand_in(marks));
-        }
-        if !is_dry {
-            import.device.write_all(writes).await.into_iter().collect::<Outcome<Vec<_>>>()?;
+            writes.extend((!is_dry).then(|| stand_ins::create(facts, marks)));
         }
         honoured.waiting.extend(waits);
         let remark = match is_protected {
@@ -217,6 +257,7 @@ pub async fn honour(import: &Import, all: &[Facts], left_out: &BTreeSet<u64>, is
         };
         honoured.remarks.extend(withholds.then_some((*line, remark)));
     }
+    write(&import.device, writes).await?;
     Ok(honoured)
 }
 

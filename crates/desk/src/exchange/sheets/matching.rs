@@ -69,6 +69,12 @@ pub fn is_export_of(stored: &Stored, row: &Row) -> bool {
     row.version.is_some() && row.texts[Id] == stored.texts[Id]
 }
 
+/// Whether the row tells this guest from any namesake: it has been imported for them, or it has their id or their bed.
+pub fn singles_out(stored: &Stored, row: &Row) -> bool {
+    stored.marks.iter().any(|mark| mark.key == Some(&row.key))
+        || [Id, Bed].into_iter().any(|cell| row.digests[cell] != 0 && is_same(stored, row, cell))
+}
+
 fn is_same(stored: &Stored, row: &Row, cell: Cell) -> bool {
     let is_as_exported = || row.version.as_ref().is_some_and(|version| version.digests[cell] == row.digests[cell]);
     stored.has_had(cell, row)

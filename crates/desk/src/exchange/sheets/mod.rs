@@ -8,8 +8,10 @@ mod accounting;
 mod apply;
 mod cells;
 mod columns;
+mod doubles;
 mod doubts;
 pub mod export;
+pub(super) mod held;
 pub(super) mod left_out;
 mod matching;
 mod merge;
@@ -17,6 +19,7 @@ mod packed;
 mod people;
 mod plan;
 mod rows;
+mod stand_ins;
 mod stay;
 mod stored;
 #[cfg(test)]
@@ -32,19 +35,21 @@ use floodline_api::{Kind, RecordId};
 use floodline_sheets::{Answers, Column, DateOrder, Flaw, Heading, Question, Sex, Sheet, Usage, comparable};
 use serde::{Deserialize, Serialize};
 
+use self::apply::Unwritten;
 use self::cells::Cell;
 pub(super) use self::cells::Exported;
 pub(super) use self::columns::is_alarming;
 pub use self::doubts::UnclearCell;
+use self::left_out::Facts;
 use self::packed::Plan;
 pub use self::people::status_called;
 use self::rows::Rows;
-pub(super) use self::rows::{MAX_SHORT_NOTE_CHARS, is_yes_or_no};
+pub(super) use self::rows::{MAX_SHORT_NOTE_CHARS, is_withheld, is_yes_or_no};
 use self::stored::Mark;
 pub use self::stored::{IMPORTED, date_of_row};
 pub use self::twins::{Keyless, Twins};
 use super::understanding::Reader;
-use super::{CODE_DIGITS, Import, Progress, ROWS_AHEAD, Subject, pfif, pfif_in};
+use super::{CODE_DIGITS, Fate, Import, Progress, ROWS_AHEAD, Subject, pfif, pfif_in};
 use crate::device::Device;
 use crate::fields::field;
 use crate::problem::{Outcome, Problem};
@@ -137,13 +142,22 @@ pub(super) async fn import(import: &Import, subject: Subject, file: Bytes, optio
     describe_rows(import, &sheet, subject);
     let mut facts = if subject == Subject::Supplies { Vec::new() } else { left_out::read(&sheet, &reader, import) };
     facts.extend(further.iter().flat_map(|table| left_out::read(table, &reader, import)));
+    let people = || sheet.rows().filter(|_| subject != Subject::Supplies);
+    let keys = |row| [stand_ins::key_of_cells(row)].into_iter().chain(stand_ins::key_of_text(row, &reader.unread(row)));
+    let row_keys = Vec::from_iter(people().flat_map(|row| keys(row).map(move |key| (row.line(), key))));
+    let repeats = doubles::repeated_rows(people());
     match subject {
         Subject::People => plan_people(import, sheet, &reader, options, &mut plan).await?,
         Subject::Rosters => plan_entries(import, sheet, &reader, Kind::Roster, options, &mut plan).await?,
         Subject::Supplies => plan_entries(import, sheet, &reader, Kind::Supply, options, &mut plan).await?,
     };
+    doubles::remark(import, repeats, &facts, &plan.lines(|fate| fate == Some(Fate::Added))).await?;
+    let perhaps_erased = plan.lines(|fate| fate == Some(Fate::PerhapsErased));
+    let unquoted =
+        |it: &Facts| if perhaps_erased.contains(&it.line) { it.clone().without_its_text() } else { it.clone() };
+    let (whole_facts, facts) = (&facts, Vec::from_iter(facts.iter().map(unquoted)));
     if import.dry_run || shown.is_some() {
-        let marks = left_out::honour(import, &facts, &plan.lines_left_out().collect(), true).await?;
+        let marks = left_out::honour(import, &facts, &plan.lines(Fate::is_left_out), true).await?;
         plan.depends_on(format!("{marks:?}"));
         import.progress().plan = plan.digest();
     }
@@ -151,8 +165,14 @@ pub(super) async fn import(import: &Import, subject: Subject, file: Bytes, optio
     let has_changed = shown.is_some_and(|shown| shown != plan.digest());
     let is_dry = import.dry_run || has_changed;
     import.progress().dry_run = is_dry;
-    let lines = apply::apply(import, plan.into_decisions(), is_dry).await?;
-    left_out::honour(import, &facts, &lines.into_iter().collect(), is_dry).await?.report(import);
+    let Unwritten { left_out, erased } = apply::apply(import, plan.into_decisions(), is_dry).await?;
+    if !is_dry {
+        let imported = row_keys.into_iter().filter(|(line, _)| !left_out.contains(line) && !erased.contains(line));
+        stand_ins::withdraw(&import.device, imported.map(|(_, key)| key).collect()).await?;
+        held::hold(&import.device, whole_facts.iter().filter(|it| erased.contains(&it.line)).cloned().collect())
+            .await?;
+    }
+    left_out::honour(import, &facts, &left_out, is_dry).await?.report(import);
     let progress = import.progress().clone();
     assert_eq!(progress.rows_done(), progress.rows, "every row is counted once");
     if has_changed { Err(Problem::invalid(say!("exchange.plan_has_changed"))) } else { Ok(()) }

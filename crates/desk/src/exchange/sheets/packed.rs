@@ -1,6 +1,9 @@
 //! A whole file's plan. All of it is made before anything is written, and the import then carries out these very decisions.
 
+use std::collections::BTreeSet;
+
 use super::plan::{Decision, Write};
+use crate::exchange::Fate;
 
 #[derive(Default)]
 pub struct Plan {
@@ -33,8 +36,10 @@ impl Plan {
         self.digest.finalize().to_hex()[..16].into()
     }
 
-    pub fn lines_left_out(&self) -> impl Iterator<Item = u64> {
-        self.rows.iter().filter(|(decision, _)| decision.fate.is_err()).map(|(decision, _)| decision.line)
+    /// The lines of the rows with some fates. A row that is at fault has none.
+    pub fn lines(&self, is_wanted: impl Fn(Option<Fate>) -> bool) -> BTreeSet<u64> {
+        let decisions = self.rows.iter().map(|(decision, _)| decision);
+        decisions.filter(|it| is_wanted(it.fate.as_ref().ok().copied())).map(|it| it.line).collect()
     }
 
     pub fn into_decisions(self) -> impl Iterator<Item = Decision> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use super::cells::{Cell, Digests, GUEST_PARTS};
-use super::matching::{Match, fields_for, match_rows};
+use super::matching::{Match, fields_for, match_rows, singles_out};
 use super::merge::{Merged, merge, value_of, withholding};
 use super::rows::{Row, Rows};
 use super::stored::{Mark, Stored};
@@ -61,6 +61,10 @@ impl Decision {
     pub fn left_out(line: u64, reason: String) -> Self {
         Self { line, fate: Err(reason), remark: None, write: None, waits: None }
     }
+
+    fn unwritten(line: u64, fate: Fate, remark: Option<String>) -> Self {
+        Self { line, fate: Ok(fate), remark, write: None, waits: None }
+    }
 }
 
 /// Decisions are made as they are asked for, so that each can be packed before the next.
@@ -111,10 +115,13 @@ pub fn plan<'a>(
         taken.extend(view.erased.keys().map(|field| (Roster::Existing(view.id), field.clone())));
         erased.entry(key(Place::of(view))).or_default().push(view);
     }
+    let has_erased = !erased.is_empty();
     let is_erased = move |row: &Row| {
         let mut rosters = erased.get(&(comparable(&row.camp), row.place_key())).into_iter().flatten();
         rosters.any(|it| it.erased.values().any(|names| names.contains(&name_print(it.id, &row.texts[Cell::Name]))))
     };
+    let name_at = |it: &Stored| (comparable(&it.place.name), comparable(&it.texts[Cell::Name]));
+    let names: BTreeSet<_> = stored.iter().filter(|_| has_erased).map(name_at).collect();
     let spellings = stored.iter().rev().map(|it| (comparable(&it.place.name), it.place.name.clone())).collect();
     let supplies = stored.iter().filter(|it| it.id.guest.is_none());
     let items = supplies.map(|it| (key(it.place.clone()), comparable(&it.texts[Cell::Name]))).collect();
@@ -123,9 +130,25 @@ pub fn plan<'a>(
         Planner { context, note_fields, spellings, items, origins, rosters, taken, untried: BTreeMap::new() };
     let matches = match_rows(&rows.good, &stored, context);
     let good = rows.good.into_iter().zip(matches).map(move |(row, found)| match found {
-        Match::New | Match::LeftOut(_) if context.options.namesakes != Some(Namesakes::New) && is_erased(&row) => {
-            let remark = Some(say!("erasures.row"));
-            Decision { line: row.line, fate: Ok(Fate::Erased), remark, write: None, waits: None }
+        Match::New if context.options.namesakes != Some(Namesakes::New) && is_erased(&row) => {
+            Decision::unwritten(row.line, Fate::Erased, Some(say!("erasures.row")))
+        }
+        Match::LeftOut(_) if context.options.namesakes != Some(Namesakes::New) && is_erased(&row) => {
+            match names.contains(&(row.place_key(), comparable(&row.texts[Cell::Name]))) {
+                true => Decision::unwritten(row.line, Fate::PerhapsErased, None),
+                false => Decision::unwritten(row.line, Fate::Erased, Some(say!("erasures.row"))),
+            }
+        }
+        // An erased guest is among no row's candidates, so a row of theirs would fall to a namesake.
+        Match::Entry(at) | Match::OneOfSeveral(at)
+            if context.options.namesakes.is_none() && is_erased(&row) && !singles_out(&stored[at], &row) =>
+        {
+            match planner.change(&row, &stored[at], false) {
+                Decision { fate: Ok(Fate::AlreadyHere), write: None, .. } if !row.is_withheld && !row.is_dead => {
+                    Decision::unwritten(row.line, Fate::AlreadyHere, None)
+                }
+                _ => Decision::unwritten(row.line, Fate::PerhapsErased, None),
+            }
         }
         Match::New
             if planner.has_item(&row) && row.version.is_none() && context.options.namesakes != Some(Namesakes::New) =>

@@ -115,7 +115,7 @@ impl Desk {
             Ok(Fate::Disputed) => 'd',
             Ok(Fate::AlreadyHere | Fate::Expired) => 'h',
             Ok(Fate::Erased) => '0',
-            Err(_) => 'x',
+            Ok(Fate::PerhapsErased) | Err(_) => 'x',
         };
         decisions.iter().map(letter).collect()
     }

@@ -1,0 +1,13 @@
+# An import put several guests' long notes in one text
+
+Status: fixed
+
+**How it showed.** It was a known issue. A final erasure could not destroy a guest's note, since [the text was also another guest's](text-shared-with-another-guest-is-not-destroyed.md).
+
+**Cause.** An import packed new guests into writes by size alone.
+
+**Fix.** A pack has the long values of at most one guest. The new test then still failed: the mark for unread text quoted the note in a list of under 160 characters, which travels in the summary and is never destroyed. Such a mark is now padded until it is long.
+
+**Cost.** A roster whose guests all have long notes takes one write for each guest. COST
+
+**Test.** `the_long_note_of_an_imported_guest_is_destroyed_beside_other_guests_notes` in `crates/lab/tests/desk/erased_matches.rs`.

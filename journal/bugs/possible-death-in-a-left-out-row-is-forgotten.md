@@ -1,0 +1,13 @@
+# A possible death in a row that was left out did not cover a later entry
+
+Status: fixed
+
+**How it showed.** An independent tester, a model, found it on real processes of `9632559a`. A row said "Died of cholera", and was left out. An older sighting then arrived, and the kiosk called her safe.
+
+**Cause.** Only a death that the importer understood got a stand-in.
+
+**Fix.** Whatever would make an existing entry wait now gets one. Since that is many more rows, a stand-in names its row by keys, and is withdrawn when the row is imported after all. Without that, answering a question about a status would have left every such guest waiting. A possible title, and a row of a list that has no statuses at all, get a stand-in only for a known word, since a forgotten `--status` would otherwise write a record for every row.
+
+**Cost.** Each imported row takes one or two lookups of a key.
+
+**Test.** `a_row_that_may_tell_of_a_death_covers_an_entry_that_comes_later` and `a_row_that_is_imported_after_all_leaves_no_stand_in` in `crates/lab/tests/desk/left_out_rows.rs`.
