@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use floodline_fleet::{Authority, Fleet, SignedMap, is_good_name};
 use floodline_node::stamped::{self, FileError};
@@ -94,9 +95,15 @@ pub enum FleetCommand {
 pub struct KeyFile {
     /// The fleet's key, which only the coordinator has
     #[arg(long = "fleet", env = "FLOODLINE_FLEET", default_value = "fleet.key", value_name = "FILE")]
+    #[arg(value_parser = PathBufValueParser::new().map(followed))]
     path: PathBuf,
     #[arg(skip)]
     passphrase: RefCell<Option<Passphrase>>,
+}
+
+/// The file that a symbolic link leads to. The key is changed by replacing its file, which would replace a link with a copy.
+fn followed(path: PathBuf) -> PathBuf {
+    if path.is_symlink() { path.canonicalize().unwrap_or(path) } else { path }
 }
 
 /// A file's inode, and when it was made.

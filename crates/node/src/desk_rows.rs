@@ -15,6 +15,7 @@ impl<'a> DeskRows<'a> {
     }
 
     pub(crate) fn note_repair(&mut self, damage: &Damage) {
+        crate::taken_boxes::forget(self);
         if !damage.has_spared(self.0, Table::Desk) {
             self.0.put(Table::Desk, DAMAGED, &[]);
             crate::DeskBackup::forget_absorbed(self);

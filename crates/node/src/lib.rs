@@ -32,6 +32,7 @@ mod recovery;
 mod revocation;
 pub mod stamped;
 mod surroundings;
+mod taken_boxes;
 mod time;
 mod tokens;
 mod turns;

@@ -71,6 +71,8 @@ pub struct Contents {
     pub desk: Option<DeskBackup>,
     /// The device that has signed it.
     pub filler: Option<Certificate>,
+    /// This device could not have opened the box by itself.
+    pub needs_fleet_key: bool,
 }
 
 pub enum Found {
@@ -142,6 +144,7 @@ impl Boxes {
 
     /// The error is an [`io::Error`] if the drive failed to read it.
     pub fn read(&self, number: u32) -> Result<Found> {
+        let mut needs_fleet_key = false;
         let plain = match self.read_file(&[Kind::Box, Kind::Locked], number)? {
             Some((Kind::Locked, outer)) => {
                 let Ok((lock, inner)) = postcard::from_bytes::<(Lock, Encrypted)>(&outer) else {
@@ -150,11 +153,13 @@ impl Boxes {
                 let Some(key) = lock.open(&self.device, self.fleet_key.as_ref()) else {
                     return Ok(Found::Locked(lock.refused));
                 };
+                needs_fleet_key = self.fleet_key.is_some() && lock.open(&self.device, None).is_none();
                 inner.open(&XChaCha20Poly1305::new(&key.into()))
             }
             other => other.map(|(_, plain)| plain),
         };
-        Ok(plain.and_then(|plain| self.unpack(&plain)).map_or(Found::Damaged, |it| Found::Sound(Box::new(it))))
+        let contents = plain.and_then(|plain| self.unpack(&plain));
+        Ok(contents.map_or(Found::Damaged, |it| Found::Sound(Box::new(Contents { needs_fleet_key, ..it }))))
     }
 
     /// The pieces of a box, but for those that are soon out of date. Nothing if its list is not sound.
@@ -162,15 +167,18 @@ impl Boxes {
         postcard::from_bytes(&self.read_file(&[Kind::List], number).ok()??.1).ok()
     }
 
-    /// The ids of the boxes, in order. Each is of the box's list, or if it has none, of the box. Both have a random nonce.
-    pub fn ids(&self) -> Vec<BoxId> {
-        let file = |kind: Kind, number| {
+    /// The id is of the box's list, or if it has none, of the box. Both have a random nonce.
+    pub fn id(&self, number: u32) -> Option<BoxId> {
+        let file = |kind: Kind| {
             let entry = self.entry(number);
             self.folders[entry.folder].0.read(entry.file(kind)?, MAX_FILE_BYTES).ok().flatten()
         };
-        let list = |number| self.list(number).and_then(|_| file(Kind::List, number));
-        let files = self.numbers().into_iter().filter_map(|number| list(number).or_else(|| file(Kind::Box, number)));
-        files.map(|bytes| id_of(&bytes)).collect()
+        self.list(number).and_then(|_| file(Kind::List)).or_else(|| file(Kind::Box)).map(|bytes| id_of(&bytes))
+    }
+
+    /// Whether a box could have a backup of that device's desk, as far as its list tells.
+    pub fn may_have_desk(&self, number: u32, device: &Certificate) -> bool {
+        self.list(number).is_none_or(|list| list.contains(&desk_id(device)))
     }
 
     pub fn root(&self) -> &PublicKey {
@@ -230,7 +238,7 @@ impl Boxes {
             desk.private = private.unwrap_or_default();
             desk
         });
-        is_genuine.then_some(Contents { freight, desk, filler: Some(filler) })
+        is_genuine.then_some(Contents { freight, desk, filler: Some(filler), needs_fleet_key: false })
     }
 
     /// Adds a box under the lowest number that is free.

@@ -20,7 +20,7 @@ const BOX_BYTES: usize = 4 << 20;
 #[derive(Default)]
 struct Survey {
     pieces: HashSet<PieceId>,
-    /// The latest backup of this device's desk.
+    /// The latest backup of this device's desk, unless a box that cannot be read may have a later one.
     desk: Option<PieceId>,
     damaged: u64,
 }
@@ -30,7 +30,10 @@ fn survey(boxes: &Boxes, device: &Client, me: &Certificate) -> Result<Survey> {
     for number in boxes.numbers().into_iter().progress() {
         let found = boxes.read(number)?;
         survey.damaged += u64::from(matches!(found, Found::Damaged));
-        let Found::Sound(contents) = found else { continue };
+        let Found::Sound(contents) = found else {
+            survey.desk.take_if(|_| boxes.may_have_desk(number, me));
+            continue;
+        };
         // Whoever takes the drive may refuse what a revoked device has filled, or what nobody has signed once any
         // device is revoked. So that is added again.
         let is_trusted = match &contents.filler {

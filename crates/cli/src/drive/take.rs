@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use floodline_api::DeviceId;
 use floodline_client::Client;
 use floodline_fleet::{Certificate, Role};
-use floodline_node::{BoxId, Consignment, Freight, Ruled, Source, Unloaded, unload_in_rounds};
+use floodline_node::{BoxId, Consignment, Freight, Readers, Ruled, Source, Unloaded, unload_in_rounds};
 use indicatif::{ProgressBar, ProgressIterator};
 use serde::Serialize;
 
@@ -17,6 +17,7 @@ use crate::output::count;
 
 /// The device serves nobody else while it takes in one helping.
 const HELPING_BYTES: usize = 64 << 10;
+const TAKEN: &str = "/v1/freight/taken";
 
 #[derive(Default, Serialize)]
 pub struct Report {
@@ -53,10 +54,15 @@ impl Filling {
         }
     }
 
-    fn accuses(&self, other: &Self) -> bool {
-        let authors = other.authors();
+    fn accused(&self) -> BTreeSet<DeviceId> {
+        self.revocations.iter().filter_map(Ruled::against).collect()
+    }
+
+    /// A revocation that the device has accepted already is no accusation. Whoever rested on one of those `revoked` is
+    /// either refused for that, or has been readmitted.
+    fn accuses(&self, other: &Self, revoked: &BTreeSet<DeviceId>) -> bool {
         self.filler != other.filler
-            && self.revocations.iter().filter_map(Ruled::against).any(|it| authors.contains(&it))
+            && other.authors().iter().any(|it| self.accused().contains(it) && !revoked.contains(it))
     }
 }
 
@@ -76,15 +82,32 @@ struct Taking<'a> {
     pieces: HashSet<PieceId>,
     /// The boxes that have a desk's backup, each with whose it is.
     desks: BTreeMap<u32, PieceId>,
+    /// The locked boxes that the fleet's key has opened for this device at an earlier take, and those that it opens now.
+    taken_before: HashSet<BoxId>,
+    opened_by_key: BTreeSet<u32>,
     report: Report,
 }
 
 pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool) -> Result<Report> {
-    let (unopened, locked_out, put_off, pieces, desks, report) = Default::default();
-    let ids = boxes.ids();
+    let (unopened, locked_out, put_off, pieces, desks, opened_by_key, report) = Default::default();
+    let ids = Vec::from_iter(boxes.numbers().into_iter().filter_map(|number| boxes.id(number)));
+    let taken_before = HashSet::from_iter(device.post_packed::<Vec<BoxId>>(TAKEN, &Vec::<BoxId>::new())?);
     let last_box = ids.last().copied().unwrap_or_default();
-    let mut taking =
-        Taking { boxes, device, me, trust_revoked, last_box, unopened, locked_out, put_off, pieces, desks, report };
+    let mut taking = Taking {
+        boxes,
+        device,
+        me,
+        trust_revoked,
+        last_box,
+        unopened,
+        locked_out,
+        put_off,
+        pieces,
+        desks,
+        taken_before,
+        opened_by_key,
+        report,
+    };
     taking.take_rulings()?;
     taking.take_freight()?;
     taking.take_desks()?;
@@ -93,6 +116,10 @@ pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool
     let damaged_files = damaged.len() as u64 + missing;
     let report = Report { damaged_files, locked_files: locked.len() as u64, ..taking.report };
     device.post_packed::<()>("/v1/freight/finish", &report.left_out().is_empty().then_some(ids))?;
+    if report.left_out().is_empty() && !taking.opened_by_key.is_empty() {
+        let ids = Vec::from_iter(taking.opened_by_key.iter().filter_map(|&number| boxes.id(number)));
+        device.post_packed::<Vec<BoxId>>(TAKEN, &ids)?;
+    }
     Ok(report)
 }
 
@@ -108,7 +135,12 @@ impl Taking<'_> {
         };
         if let Found::Sound(contents) = found {
             self.unopened.remove(&number);
+            self.opened_by_key.extend(contents.needs_fleet_key.then_some(number));
             return Ok(Some(*contents));
+        } else if matches!(found, Found::Locked(_))
+            && self.boxes.id(number).is_some_and(|id| self.taken_before.contains(&id))
+        {
+            return Ok(None);
         }
         self.unopened.insert(number, matches!(found, Found::Locked(_)));
         if let Found::Locked(refused) = found {
@@ -171,9 +203,15 @@ impl Taking<'_> {
                 if is_revoked { &mut revoked } else { &mut waiting }.push(filling);
             }
             let own = waiting.iter().position(|it| it.filler.as_ref() == Some(self.me));
-            let unaccused = || waiting.iter().position(|it| !waiting.iter().any(|other| other.accuses(it)));
+            let Readers { refused, .. } = self.device.post_packed("/v1/freight/readers", &())?;
+            let unaccused = || waiting.iter().position(|it| !waiting.iter().any(|other| other.accuses(it, &refused)));
             let any = (self.trust_revoked && !waiting.is_empty()).then_some(0);
-            let Some(next) = own.or_else(unaccused).or(any) else { break };
+            let Some(next) = own.or_else(unaccused).or(any) else {
+                match self.take_agreed_revocations(&waiting, &refused)? {
+                    true => continue,
+                    false => break,
+                }
+            };
             let Filling { freight, filler, .. } = waiting.remove(next);
             self.report.pieces.new += self.unload(freight, filler.as_ref(), false)?.new;
         }
@@ -188,12 +226,29 @@ impl Taking<'_> {
         Ok(())
     }
 
+    /// Fillers that all bring the same revocations have no dispute, even if one is of the shelter that enrolled them.
+    /// Takes in those revocations alone, and returns whether that has changed anything.
+    fn take_agreed_revocations(&mut self, waiting: &[Filling], revoked: &BTreeSet<DeviceId>) -> Result<bool> {
+        let news = BTreeSet::from_iter(waiting.iter().map(|it| &it.accused() - revoked));
+        let is_a_filler =
+            |device: &DeviceId| waiting.iter().flat_map(|it| &it.filler).any(|it| it.claims.device == *device);
+        if news.len() != 1 || news.iter().flatten().any(is_a_filler) {
+            return Ok(false);
+        }
+        for Filling { freight, filler, .. } in waiting {
+            let revocations = freight.iter().filter(|piece| piece.revocation().is_some()).cloned().collect();
+            self.report.pieces.new += self.unload(revocations, filler.as_ref(), false)?.new;
+        }
+        let Readers { refused, .. } = self.device.post_packed("/v1/freight/readers", &())?;
+        Ok(refused.len() > revoked.len())
+    }
+
     fn take_freight(&mut self) -> Result<()> {
         let numbers = self.boxes.numbers();
         let bar = ProgressBar::new(numbers.len() as u64);
         let pieces = unload_in_rounds(numbers.clone(), |number, after_segments| {
             bar.set_position(numbers.partition_point(|&it| it < number) as u64);
-            let Some(Contents { freight, desk, filler }) = self.read(number)? else { return Ok(None) };
+            let Some(Contents { freight, desk, filler, .. }) = self.read(number)? else { return Ok(None) };
             self.pieces.extend(freight.iter().map(|piece| id_of(piece.bytes())));
             self.desks.extend(desk.and(filler.as_ref()).map(|filler| (number, desk_id(filler))));
             self.unload(freight, filler.as_ref(), after_segments).map(Some)
@@ -235,8 +290,7 @@ impl Taking<'_> {
                 continue;
             };
             // A later backup that cannot be read may have done away with some of these accounts.
-            let may_be_desk = |later| self.boxes.list(later).is_none_or(|list| list.contains(&desk_id(&filler)));
-            if self.lacking().any(|later| later > number && may_be_desk(later)) {
+            if self.lacking().any(|later| later > number && self.boxes.may_have_desk(later, &filler)) {
                 desk.private.clear();
             }
             if filler != *self.me {

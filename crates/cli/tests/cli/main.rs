@@ -32,6 +32,7 @@ mod same_answers;
 mod scopes;
 mod searching;
 mod secrets;
+mod shared_drives;
 mod site;
 mod store;
 mod stranded;

@@ -63,6 +63,8 @@ pub struct Card {
     is_stopped: bool,
     is_end_noted: bool,
     has_unread: bool,
+    /// Some match that is shown needs attention, and not only the notice of one that has been erased.
+    has_news_to_show: bool,
     has_undecided: bool,
     /// Some undecided match is an entry other than the report.
     has_possible_match: bool,
@@ -90,7 +92,14 @@ impl Card {
     }
 
     fn rank(&self) -> impl Ord + use<> {
-        (!self.needs_attention(), self.sought.is_imported, !self.has_confirmed, Reverse(self.sought.since))
+        let is_only_a_notice = self.has_unread && !self.has_news_to_show;
+        (
+            !self.needs_attention(),
+            self.sought.is_imported,
+            is_only_a_notice,
+            !self.has_confirmed,
+            Reverse(self.sought.since),
+        )
     }
 }
 
@@ -235,6 +244,7 @@ impl Cards {
             (card.is_stopped, card.is_end_noted) = (watch.is_stopped, watch.is_end_noted);
             card.has_row = true;
             card.has_unread = watch.matches.iter().any(|found| found.needs_attention(false));
+            card.has_news_to_show = watch.shown().any(|found| found.needs_attention(true));
             card.has_undecided = watch.shown().any(|found| found.verdict.is_none());
             let mut undecided = watch.shown().filter(|found| found.verdict.is_none());
             card.has_possible_match = undecided.any(|found| Some(found.entry.record) != watch.report);

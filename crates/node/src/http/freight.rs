@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use super::reply::{Outcome, Problem};
 use super::request::IgnoredBody;
-use crate::{Changes, DeskBackup, Extent, Handle, Unavailable};
+use crate::{Changes, DeskBackup, Extent, Handle, Unavailable, taken_boxes};
 
 /// Room for the largest single piece, after a helping of small ones.
 const MAX_BODY_BYTES: usize = 2 << 20;
@@ -24,6 +24,7 @@ pub fn routes() -> Router<Handle> {
         .route("/load", post(load))
         .route("/unload", post(unload))
         .route("/finish", post(finish))
+        .route("/taken", post(taken))
         .route("/readers", post(readers))
         .route("/annulled", post(annulled))
         .route("/extent", post(extent))
@@ -59,6 +60,13 @@ async fn unload(State(handle): State<Handle>, body: Bytes) -> Outcome {
 async fn finish(State(handle): State<Handle>, body: Bytes) -> Outcome {
     let whole: Option<Vec<BoxId>> = unpack(&body)?;
     pack(handle.with_replica(move |replica| replica.finish_unloading(whole.as_deref())).await?)
+}
+
+/// Notes some more locked boxes as taken whole, and gives all that are.
+async fn taken(State(handle): State<Handle>, body: Bytes) -> Outcome {
+    let more: Vec<BoxId> = unpack(&body)?;
+    let all = handle.desk(move |rows| taken_boxes::note(rows, &more).map(|()| taken_boxes::all(rows)));
+    pack(all.await?.map_err(Unavailable::Disk)?)
 }
 
 async fn readers(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {

@@ -172,6 +172,7 @@ const ROUTES: &[(Permission, &[&str])] = &[
             "POST /v1/freight/load",
             "POST /v1/freight/unload",
             "POST /v1/freight/finish",
+            "POST /v1/freight/taken",
             "POST /v1/freight/readers",
             "POST /v1/freight/annulled",
             "POST /v1/freight/extent",
