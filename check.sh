@@ -9,12 +9,13 @@ cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 as_root=()
 ((EUID == 0)) || as_root=(sudo)
 
-# The browser tests need Chromium, the field test needs `ip`, the check of promises makes ext4 file systems, and the
-# scripts are linted in a Python environment.
+# The browser tests need Chromium, the field test needs `ip`, `strace` imitates a FAT drive, the check of promises makes
+# ext4 file systems, and the scripts are linted in a Python environment.
 missing=()
 command -v chromium >/dev/null || command -v chromium-browser >/dev/null || command -v google-chrome >/dev/null || missing+=(chromium)
 command -v chromedriver >/dev/null || missing+=(chromium-driver)
 command -v ip >/dev/null || missing+=(iproute2)
+command -v strace >/dev/null || missing+=(strace)
 PATH=$PATH:/usr/sbin:/sbin command -v nft >/dev/null || missing+=(nftables)
 PATH=$PATH:/usr/sbin:/sbin command -v mkfs.ext4 >/dev/null || missing+=(e2fsprogs)
 python3 -c "import ensurepip" 2>/dev/null || missing+=(python3-venv)

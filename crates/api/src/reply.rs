@@ -472,6 +472,16 @@ pub struct StrandedWrite {
     /// The write that stands in for it, if this device knows of one.
     #[schema(value_type = Option<Id>)]
     pub written_again: Option<UpdateId>,
+    /// An erasure hides some or all of it, so `changes` and `again` leave that out. Sending `again` still writes all that
+    /// no final erasure has destroyed, and the hidden part stays hidden.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hidden: bool,
+    /// Its long values are not on this device, so `changes` and `again` leave them out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_text: bool,
+    /// A later release has added something to it that this device cannot read, so it cannot be written again here.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_upgrade: bool,
 }
 
 impl StrandedWrite {

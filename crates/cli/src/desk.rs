@@ -14,6 +14,7 @@ use crate::Global;
 use crate::connection::Connection;
 use crate::import::Import;
 use crate::output::{despite_early_reader, print};
+use crate::saving::Draft;
 use crate::unread::{self, Clear};
 
 #[derive(Subcommand)]
@@ -147,18 +148,10 @@ fn broken(error: io::Error) -> anyhow::Error {
 }
 
 fn save(body: impl io::Read, path: &Path) -> Result<()> {
-    // Only its owner can read it, and half a file never takes the name of a whole one.
-    let folder = floodline_platform::parent_folder(path);
-    let mut draft = tempfile::Builder::new()
-        .make_in(folder, floodline_platform::create_private_file)
-        .map_err(|error| anyhow!("cannot write {} ({error})", path.display()))?;
+    let draft = Draft::of(path)?;
     let bar = bar(ProgressBar::new_spinner(), "{spinner} {decimal_bytes} written");
     bar.enable_steady_tick(Duration::from_millis(200));
-    io::copy(&mut bar.wrap_read(body), &mut draft).map_err(broken)?;
+    io::copy(&mut bar.wrap_read(body), &mut draft.file()).map_err(broken)?;
     bar.finish_and_clear();
-    draft.as_file().sync_all().map_err(|error| anyhow!("cannot write {} ({error})", path.display()))?;
-    draft.persist(path)?;
-    // Some file systems cannot sync a folder, and by now the file is whole under either name.
-    let _ = floodline_platform::sync_folder(folder);
-    Ok(())
+    draft.replace()
 }

@@ -21,6 +21,7 @@ mod output;
 mod passphrase;
 mod reading;
 mod rulings;
+mod saving;
 mod serve;
 mod showing;
 mod status;

@@ -27,7 +27,7 @@ impl Output {
 
     pub fn fail(self, error: &anyhow::Error) {
         if !self.json {
-            return eprintln!("error: {}", harmless(&error.to_string()));
+            return eprintln!("error: {}", harmless(&with_causes(error)));
         }
         let (cause, key) = match error.downcast_ref() {
             Some(ClientError::InDoubt { key, cause }) => (Some(&**cause), Some(key)),
@@ -39,12 +39,18 @@ impl Output {
             (_, Some(ClientError::Unreachable { .. })) => "unreachable",
             _ => "failed",
         };
-        let mut problem = json!({"error": code, "message": error.to_string()});
+        let mut problem = json!({"error": code, "message": with_causes(error)});
         if let Some(key) = key {
             problem["key"] = json!(key);
         }
         eprintln!("{problem}");
     }
+}
+
+/// Many errors already quote their causes.
+fn with_causes(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    causes.fold(error.to_string(), |text, cause| if text.contains(&cause) { text } else { format!("{text}: {cause}") })
 }
 
 pub fn print(text: &str) -> Result<()> {

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use floodline_node::stamped;
-use floodline_vault::{Sealed, Stretching};
+use floodline_vault::{Sealed, Stretching, typed};
 
 use crate::unlocking::read_new_password;
 
@@ -26,7 +26,8 @@ impl Passphrase {
     }
 
     pub fn choose() -> Result<Self> {
-        Self::stretch(Stretching::for_a_computer(), &read_new_password("A passphrase for the fleet's key: ")?)
+        let text = read_new_password("A passphrase for the fleet's key: ")?;
+        Self::stretch(Stretching::for_a_computer(), &typed::normal(&text))
     }
 
     pub fn seal(&self, bytes: &[u8]) -> Vec<u8> {
@@ -40,13 +41,15 @@ impl Passphrase {
             *known = None;
             return Ok(bytes);
         };
-        let passphrase = match known.take().filter(|known| known.stretching == stretching) {
-            Some(known) => known,
-            None => Self::stretch(stretching, &ask(path)?)?,
+        let open = |passphrase: Self| Some((sealed.open(PURPOSE, &passphrase.key)?, passphrase));
+        let opened = match known.take().filter(|known| known.stretching == stretching) {
+            Some(known) => open(known),
+            None => typed::spellings(&ask(path)?).find_map(|text| open(Self::stretch(stretching.clone(), &text).ok()?)),
         };
-        let bytes = sealed.open(PURPOSE, &passphrase.key);
-        *known = bytes.is_some().then_some(passphrase);
-        bytes.with_context(|| format!("that is not the passphrase of {}", path.display()))
+        let (bytes, passphrase) =
+            opened.with_context(|| format!("that is not the passphrase of {}", path.display()))?;
+        *known = Some(passphrase);
+        Ok(bytes)
     }
 }
 

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::{Args, Subcommand};
-use floodline_api::{DeviceId, RESTORED, RecordId, Refusal, Request};
+use floodline_api::{DeviceId, ErasureId, ErasureState, RESTORED, RecordId, Refusal, Reply, Request};
 use floodline_fleet::Role;
 use floodline_node::{Annulment, Enrolled, KnownDevice, Ruled, Undone, wall_clock};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, unexpected};
 use crate::fleet::KeyFile;
 use crate::output::{count, harmless, table};
 use crate::{Global, devices};
@@ -183,8 +183,9 @@ impl Roll<'_> {
             );
             error.context(text)
         })?;
-        let Undone { edits, elsewhere, awaited, queued, by_hand, counts, .. } = undone.unwrap_or_default();
-        let report = json!({"device": device, "cut_off": cut_off, "undone": edits.len(), "recount": counts, "by_hand": by_hand, "awaited": awaited, "queued": queued});
+        let Undone { edits, elsewhere, awaited, queued, by_hand, counts, erased, .. } = undone.unwrap_or_default();
+        let erasures = if revoke { self.erasures_to_review()? } else { Vec::new() };
+        let report = json!({"device": device, "cut_off": cut_off, "undone": edits.len(), "recount": counts, "by_hand": by_hand, "awaited": awaited, "queued": queued, "erased": erased, "erasures": erasures});
         self.global.output().show(&report, || {
             let mut text = format!("Done. Word about {name} goes out ahead of all else.{notes}");
             if undo_since.is_some() {
@@ -210,6 +211,15 @@ impl Roll<'_> {
             if !counts.is_empty() {
                 text += &format!("\nIt also changed these counts, so count them again:\n{}", fields(&counts));
             }
+            if !erased.is_empty() {
+                text += &format!("\nIt also changed these fields, which a final erasure has destroyed:\n{}", fields(&erased));
+            }
+            if !erasures.is_empty() {
+                text += &format!(
+                    "\nA revoked shelter has ordered or undone these erasures, so review each in `floodline erasures`:\n{}",
+                    table(erasures.iter().map(|id| [id.to_string()]))
+                );
+            }
             text
         })?;
         ensure!(
@@ -220,6 +230,13 @@ impl Roll<'_> {
         Ok(())
     }
 
+    /// Those that a revoked shelter has had the last word on, and that are not final.
+    fn erasures_to_review(&mut self) -> Result<Vec<ErasureId>> {
+        let Reply::Erasures(list) = self.connection.ask(Request::Erasures)? else { return unexpected() };
+        let open = list.erasures.into_iter().filter(|it| it.state != ErasureState::Final);
+        Ok(open.filter(|it| it.undone.as_ref().unwrap_or(&it.ordered).revoked).map(|it| it.id).collect())
+    }
+
     fn undo(&mut self, device: DeviceId, since: i64) -> Result<Undone> {
         let mut undone: Undone = self.call("overwritten", &(device, since))?;
         let sums: BTreeMap<_, _> = undone.sums.drain(..).map(|(record, field, sum)| ((record, field), sum)).collect();
@@ -227,13 +244,19 @@ impl Roll<'_> {
             let field = edit.set.keys().chain(&edit.unset).find(|field| !field.starts_with(RESTORED)).cloned();
             let field = (record, field.unwrap_or_default());
             let is_count = edit.set.get(&field.1).is_none_or(|value| value.is_i64());
+            // An ordinary edit is in this user's session, but is refused if an erasure hides its entry.
+            let put_back = |roll: &Self, sum: Option<&i64>| roll.call("put-back", &(record, &edit, &field.1, sum));
+            let is_erased = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Refusal::Erased));
             let outcome = match sums.get(&field).filter(|_| is_count) {
-                Some(sum) => self.call("put-back-count", &(record, &edit, &field.1, sum)),
-                None => self.connection.ask(Request::Edit(record, edit.clone())).map(drop),
+                Some(sum) => put_back(self, Some(sum)),
+                None => match self.connection.ask(Request::Edit(record, edit.clone())) {
+                    Err(error) if is_erased(&error) => put_back(self, None),
+                    outcome => outcome.map(drop),
+                },
             };
             match outcome {
                 Ok(()) => undone.edits.push((record, edit)),
-                Err(error) if matches!(error.downcast_ref(), Some(Refusal::Erased)) => {}
+                Err(error) if is_erased(&error) => undone.erased.push(field),
                 // It need not hold up the rest.
                 Err(error) if matches!(error.downcast_ref(), Some(Refusal::Invalid(_) | Refusal::TooLarge(_))) => {
                     undone.by_hand.push(field);

@@ -80,7 +80,13 @@ fn listing(whose: Whose, writes: &[StrandedWrite]) -> String {
         let again = write.written_again.map(|new| if write.kind.is_some() { write.record } else { new });
         let again = again.map(|new| format!(", written again as {new}")).unwrap_or_default();
         let revoked = if write.revoked { ", from a revoked device" } else { "" };
-        format!("{}: {what}{about}{revoked}{again}\n{}", write.update, showing::changes(&write.changes))
+        let remarks = [
+            (write.hidden, ", hidden in part or whole by an erasure"),
+            (write.lacks_text, ", without its long values, which are not on this device"),
+            (write.needs_upgrade, ", with a part that only a later release can read"),
+        ];
+        let remarks = String::from_iter(remarks.into_iter().filter(|it| it.0).map(|it| it.1));
+        format!("{}: {what}{about}{revoked}{remarks}{again}\n{}", write.update, showing::changes(&write.changes))
     };
     let advice = match writes.iter().filter(|write| write.written_again.is_none()).count() {
         _ if writes.is_empty() => whose.none().into(),
@@ -99,6 +105,9 @@ fn write_again(writes: Vec<StrandedWrite>, device: &mut Connection, output: Outp
     let (mut renamed, mut refused) = (BTreeMap::new(), 0);
     for write in writes {
         let (old, record) = (write.update, write.kind.map(|_| write.record));
+        if write.lacks_text && write.written_again.is_none() {
+            eprintln!("warning: {old} is written without its long values, which are not on this device");
+        }
         let outcome = match write.written_again {
             Some(new) => Ok((new, true)),
             None => device.ask(write.into_request(&renamed)).and_then(|reply| match reply {
@@ -117,7 +126,7 @@ fn write_again(writes: Vec<StrandedWrite>, device: &mut Connection, output: Outp
             }
             Err(error) => match error.downcast_ref() {
                 // It need not hold up the rest.
-                Some(Refusal::Invalid(_) | Refusal::TooLarge(_)) => {
+                Some(Refusal::Invalid(_) | Refusal::TooLarge(_) | Refusal::Erased) => {
                     output.fail(&anyhow!("{old} was not written again: {error}"));
                     refused += 1;
                 }

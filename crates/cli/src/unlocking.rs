@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use floodline_api::{Protection, Reply, Request};
 use floodline_desk::MIN_PASSWORD;
-use floodline_node::{Credential, Folder, FolderError, FolderKey};
+use floodline_node::{Credential, Folder, FolderError, FolderKey, typed};
 use floodline_store::OpenError;
 use serde_json::json;
 
@@ -48,13 +48,13 @@ pub fn read_password(prompt: &str) -> Result<String> {
 
 /// A typing mistake would lock somebody out, so a terminal asks twice.
 pub fn read_new_password(prompt: &str) -> Result<String> {
-    let password = read_password(prompt)?;
+    let password = typed::normal(&read_password(prompt)?);
     ensure!(
         password.chars().count() >= MIN_PASSWORD,
         "it needs at least {MIN_PASSWORD} characters: nothing was changed"
     );
     ensure!(
-        !io::stdin().is_terminal() || read_password("And again: ")? == password,
+        !io::stdin().is_terminal() || typed::normal(&read_password("And again: ")?) == password,
         "the two differ: nothing was changed"
     );
     Ok(password)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use argon2::{Algorithm, Argon2, Params, Version};
 use axum::http::StatusCode;
 use floodline_api::{AccessScope, Permission};
-use floodline_node::{AccessEvent, Act, Actor};
+use floodline_node::{AccessEvent, Act, Actor, typed};
 use serde::{Deserialize, Serialize};
 
 use crate::device::Device;
@@ -115,7 +115,7 @@ pub fn check_credentials(name: &str, password: &str) -> Outcome<()> {
     if !(1..=MAX_NAME).contains(&name.chars().count()) {
         return Err(Problem::invalid(say!("problem.required", field = say!("field.staff_name"))));
     }
-    if password.chars().count() < MIN_PASSWORD {
+    if typed::normal(password).chars().count() < MIN_PASSWORD {
         return Err(Problem::invalid(say!("staff.too_short", least = MIN_PASSWORD)));
     }
     Ok(())
@@ -133,8 +133,12 @@ pub async fn add(
 ) -> Outcome<Member> {
     check_credentials(name, password)?;
     let salt = random_text();
-    let mut account =
-        Account { name: name.into(), hash: hash(hashing, password, &salt).await, salt, ..Account::default() };
+    let mut account = Account {
+        name: name.into(),
+        hash: hash(hashing, &typed::normal(password), &salt).await,
+        salt,
+        ..Account::default()
+    };
     let work = device.rows(move |rows| {
         let key = account_key(&account.name);
         let earlier = rows.get::<Account>(&key).map(|earlier| earlier.member().role);
@@ -226,10 +230,12 @@ fn end_sign_ins(rows: &mut Rows, is_ended: impl Fn(&SignIn) -> bool) {
 pub async fn check_password(hashing: &Hashing, device: &Device, name: &str, password: &str) -> Outcome<Member> {
     let key = account_key(name);
     let account: Account = device.rows(move |rows| Ok(rows.get(&key).unwrap_or_default())).await?;
-    if blake3::Hash::from(hash(hashing, password, &account.salt).await) != account.hash {
-        return Err(Problem::new(StatusCode::UNAUTHORIZED, say!("staff.wrong")));
+    for spelling in typed::spellings(password) {
+        if blake3::Hash::from(hash(hashing, &spelling, &account.salt).await) == account.hash {
+            return Ok(account.member());
+        }
     }
-    Ok(account.member())
+    Err(Problem::new(StatusCode::UNAUTHORIZED, say!("staff.wrong")))
 }
 
 /// The write that finds the drive full fails. From then on the device keeps sign-ins in memory, so it is tried again.

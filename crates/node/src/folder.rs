@@ -103,7 +103,7 @@ impl Folder {
     }
 
     /// Either copy of the key makes a folder a device's.
-    fn has_key(path: &Path) -> Result<bool, FileError> {
+    pub(crate) fn has_key(path: &Path) -> Result<bool, FileError> {
         let [key, spare] =
             [KEY, SPARE_KEY].map(|name| match fs::metadata(path.join(name)).map_err(FileError::at(path)) {
                 Err(error) if error.is_missing() => Ok(false),
@@ -342,6 +342,11 @@ impl Folder {
     /// The store of a device that is not running.
     pub fn store(&self) -> Result<Store, FolderError> {
         Ok(Store::open(&self.0, self.store_folder()?.settings)?)
+    }
+
+    /// The store as `verify` opens it: it must be there, and be this device's, and nothing in the folder changes.
+    pub(crate) fn store_to_verify(&self) -> Result<Store, FolderError> {
+        Ok(self.store_folder()?.open_to_verify()?)
     }
 
     /// Encrypts a store that an earlier release left in clear, as a start would.

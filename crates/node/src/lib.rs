@@ -43,14 +43,14 @@ pub use changes::{Change, Changes};
 pub use config::{Config, ThinLink};
 pub use desk_backup::DeskBackup;
 pub use desk_rows::DeskRows;
-pub use ending::{Ending, Extent, KeyKept};
+pub use ending::{Ending, Extent, KeyKept, PFIF_DATES};
 pub use field::Caller;
 pub use floodline_replica::{
-    Annulment, Archived, Bookmark, BoxId, Consignment, Enrolled, Freight, Loaded, Readers, Ruled, Source, Undone,
-    Unloaded, WIRE_VERSION, Wire, confirm_as_fleet, unload_in_rounds,
+    Annulment, Archived, Bookmark, BoxId, Consignment, Enrolled, Freight, Loaded, MAX_BULK_TEXTS, Readers, Ruled,
+    Source, Undone, Unloaded, WIRE_VERSION, Wire, confirm_as_fleet, unload_in_rounds,
 };
 pub use floodline_store::{FORMAT as STORE_FORMAT, Syncing};
-pub use floodline_vault::{Credential, FolderKey, Vault};
+pub use floodline_vault::{Credential, FolderKey, Vault, typed};
 pub use folder::{Addresses, Folder, FolderError, store_key};
 pub use handle::{Event, Handle, Unavailable};
 pub use http::{

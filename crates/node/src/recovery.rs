@@ -64,7 +64,11 @@ impl StoreFolder {
 
     /// Changes nothing, and returns how many rows there are.
     pub fn verify(&self) -> Result<u64, OpenError> {
-        Ok(self.claim(Store::open_to_verify(&self.path, self.settings)?)?.verify()?)
+        Ok(self.open_to_verify()?.verify()?)
+    }
+
+    pub fn open_to_verify(&self) -> Result<Store, OpenError> {
+        self.claim(Store::open_to_verify(&self.path, self.settings)?)
     }
 
     /// Opens the store again after it has failed. A large store is not read through when it is opened, so damage that

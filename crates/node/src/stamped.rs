@@ -97,6 +97,17 @@ pub(crate) fn open_sole(path: &Path) -> io::Result<fs::File> {
 pub fn erasing_the_old<E>(path: &Path, replace: impl FnOnce() -> Result<(), E>) -> Result<(), E> {
     let old = open_sole(path);
     replace()?;
-    let _ = old.and_then(|mut old| old.write_all(&vec![0; old.metadata()?.len() as usize]).and(old.sync_all()));
+    let _ = old.and_then(write_zeros);
+    Ok(())
+}
+
+fn write_zeros(mut file: fs::File) -> io::Result<()> {
+    file.write_all(&vec![0; file.metadata()?.len() as usize]).and(file.sync_all())
+}
+
+/// Writes zeros over a file that is about to be deleted, where that can be done. It fails only if the file is missing.
+pub(crate) fn overwrite(path: &Path) -> io::Result<()> {
+    path.symlink_metadata()?;
+    let _ = open_sole(path).and_then(write_zeros);
     Ok(())
 }

@@ -49,6 +49,7 @@ use floodline_record::{UpdateId, Writer};
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
+pub use crate::bodies::MAX_BULK_TEXTS;
 pub use crate::bodies::push::PushPolicy;
 use crate::bodies::push::{self, Pushes};
 use crate::bodies::score::Scores;
@@ -69,7 +70,7 @@ use crate::encounters::Encounters;
 use crate::gossip::state::GossipState;
 use crate::hub::{Entrusted, Hub, LostSpans, StandIns, Waiting, signer};
 pub use crate::index::{Pool, SearchAhead};
-pub use crate::leaving::{Archived, Leaving};
+pub use crate::leaving::{Archived, ArchivedRulings, Dispensable, Items, Leaving, Objection};
 use crate::link::fault::Fault;
 use crate::link::{LOCAL, Links, Tunnels};
 use crate::log::forks;

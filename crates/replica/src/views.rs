@@ -56,7 +56,8 @@ impl Replica {
     }
 
     pub fn leaving(&self) -> crate::Leaving<'_> {
-        crate::Leaving { me: &self.me, inventory: self.inventory(), outbox: &self.outbox, stranded: self.stranded() }
+        let Self { me, outbox, cache, .. } = self;
+        crate::Leaving { me, inventory: self.inventory(), outbox, cache, stranded: self.stranded() }
     }
 
     /// The copies that no look at the disk would find, each with the key and the row that `audit::contents` takes.
@@ -71,7 +72,15 @@ impl Replica {
 
     pub(crate) fn stranded(&self) -> StrandedWrites<'_> {
         let Self { cx, membership, stand_ins, waiting, .. } = self;
-        StrandedWrites { local: self.local(), wall: cx.wall, membership, stand_ins, waiting, orphans: &self.orphans }
+        StrandedWrites {
+            local: self.local(),
+            wall: cx.wall,
+            wire: cx.wire,
+            membership,
+            stand_ins,
+            waiting,
+            orphans: &self.orphans,
+        }
     }
 
     pub(crate) fn withholding(&self) -> Withholding<'_> {

@@ -16,7 +16,8 @@ use crate::stripes::is_parity;
 use crate::xts::Xts;
 
 /// Starts the first page. No other page can start so, since its first byte is a kind of tree or part of a page number.
-const MAGIC: &[u8] = b"SQLite format 3\0";
+/// Every database starts with this, in clear.
+pub const MAGIC: &[u8] = b"SQLite format 3\0";
 /// SQLite leaves these bytes of the first page zero, and is always shown zeros there.
 const STAMP: Range<usize> = 72..88;
 /// How many pages are asked which key they have, when the first page cannot say.

@@ -61,6 +61,7 @@ use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
 pub use cipher::Key;
+pub use cipher::MAGIC;
 pub use conversion::write_in_clear;
 pub use displaced::OpenFiles;
 pub use engine::FORMAT;

@@ -8,6 +8,7 @@ mod codes;
 mod fleet_file;
 mod password;
 mod sealed;
+pub mod typed;
 
 use std::io;
 
@@ -46,6 +47,11 @@ impl FolderKey {
 
     pub fn for_store(self) -> [u8; 32] {
         blake3::derive_key("floodline 1 store key", &self.0)
+    }
+
+    /// Whether that is the tag of a slot of this person's, however their name was typed.
+    fn is_tag_of(self, name: &str, tag: &[u8; 32]) -> bool {
+        typed::spellings(name).any(|name| self.tag(&name) == *tag)
     }
 
     /// Marks a person's slot, without showing their name.
@@ -143,8 +149,10 @@ impl Vault {
             (Credential::Fleet(authority), _) => FolderKey::from_shared(authority.agree(&self.label.link_key)),
             (Credential::Own, Access::Protected(slots)) => slots.keystores_key()?,
             (Credential::Password { name, password }, Access::Protected(slots)) => {
-                let stretched = self.stretch(name, password)?;
-                slots.passwords.iter().find_map(|(_, slot)| slot.open(SLOT, &stretched))?
+                typed::spellings_with_name(name, password).into_iter().find_map(|(name, password)| {
+                    let stretched = self.stretch(&name, &password)?;
+                    slots.passwords.iter().find_map(|(_, slot)| slot.open(SLOT, &stretched))
+                })?
             }
             _ => return None,
         };
@@ -197,14 +205,15 @@ impl Vault {
     }
 
     pub fn has_password_of(&self, key: FolderKey, name: &str) -> bool {
-        self.slots(key).passwords.iter().any(|(tag, _)| *tag == key.tag(name))
+        self.slots(key).passwords.iter().any(|(tag, _)| key.is_tag_of(name, tag))
     }
 
     /// It replaces any earlier password of that person.
     pub fn set_password(&mut self, key: FolderKey, name: &str, password: &str) {
+        let (name, password) = (&typed::normal(name), &typed::normal(password));
         let slot = Sealed::new(SLOT, &self.stretch(name, password).expect("the cost is one of this crate's"), &key);
         self.change_slots(key, |slots| {
-            slots.passwords.retain(|(tag, _)| *tag != key.tag(name));
+            slots.passwords.retain(|(tag, _)| !key.is_tag_of(name, tag));
             slots.passwords.push((key.tag(name), slot));
         });
     }
@@ -212,9 +221,10 @@ impl Vault {
     /// Returns false, and changes nothing, if that would leave the folder unprotected.
     pub fn remove_password(&mut self, key: FolderKey, name: &str) -> bool {
         self.change_slots(key, |slots| {
-            let is_last =
-                slots.keystore.is_none() && matches!(&slots.passwords[..], [(tag, _)] if *tag == key.tag(name));
-            slots.passwords.retain(|(tag, _)| is_last || *tag != key.tag(name));
+            let is_last = slots.keystore.is_none()
+                && !slots.passwords.is_empty()
+                && slots.passwords.iter().all(|(tag, _)| key.is_tag_of(name, tag));
+            slots.passwords.retain(|(tag, _)| is_last || !key.is_tag_of(name, tag));
             !is_last
         })
     }

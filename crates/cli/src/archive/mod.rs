@@ -1,23 +1,24 @@
 //! Ending an operation: writing and verifying an archive, ruling that it is over, and destroying a device's key.
 
+mod contents;
 mod format;
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
-use floodline_api::{Follow, Reading, Reply, Request};
+use floodline_api::{RecordId, Reply, Request};
 use floodline_fleet::PublicKey;
-use floodline_node::{Ending, Extent, wall_clock};
+use floodline_node::{Ending, Extent, Folder, MAX_BULK_TEXTS, wall_clock};
 use serde_json::json;
 
-use self::format::{Heading, Line, Tally, Writer};
+use self::format::{Heading, Tally, Writer};
 use crate::Global;
 use crate::connection::{Connection, unexpected};
 use crate::fleet::KeyFile;
 use crate::output::{Output, count};
 use crate::rulings::confirm;
+use crate::saving::Draft;
 use crate::unlocking::{open_folder, read_new_password, read_password};
 
 #[derive(Subcommand)]
@@ -46,7 +47,7 @@ pub enum Archive {
     /// At a shelter: write every record, whole, under a passphrase, which is asked for or read from standard input
     Write {
         file: PathBuf,
-        /// Write it even though some texts have not arrived
+        /// Write it even though some texts have not arrived, or this shelter needs an upgrade to read all that it has
         #[arg(long)]
         incomplete: bool,
     },
@@ -77,6 +78,7 @@ fn describe(tally: &Tally) -> String {
     for (number, what) in [
         (tally.partial_records, "Records that lack a text or their first update"),
         (tally.unplaced_writes, "Writes that are held back or stranded, and are listed apart"),
+        (tally.hidden_writes, "Those of them that an erasure hides, and whose hidden part is left out"),
         (tally.undecided_erasures, "Erasures that await a decision, whose people are left out"),
     ] {
         if number > 0 {
@@ -86,67 +88,49 @@ fn describe(tally: &Tally) -> String {
     text
 }
 
-/// The feed has every record, even one whose create has not come, and none that is erased.
-fn add_records(device: &mut Connection, archive: &mut Writer) -> Result<()> {
-    let (mut follow, mut added) = (Follow::default(), BTreeSet::new());
-    loop {
-        let Reply::Changes(page) = device.ask(Request::Changes(follow.clone()))? else { return unexpected() };
-        ensure!(page.rewound == 0, "the shelter has lost updates meanwhile: try again once it has caught up");
-        for mut view in page.records.into_iter().filter(|view| added.insert(view.id)) {
-            if !view.pending.is_empty() {
-                view = match device.ask(Request::Fetch(view.id))? {
-                    Reply::Reading(Reading::Whole(view) | Reading::Partial(view)) => view,
-                    Reply::Reading(Reading::Erased) => continue,
-                    _ => return unexpected(),
-                };
-            }
-            archive.add(Line::Record(view))?;
-        }
-        follow.cursor = Some(page.cursor);
-        if !page.more {
-            return Ok(());
-        }
-    }
-}
-
-fn add_the_rest(device: &mut Connection, archive: &mut Writer) -> Result<()> {
-    for request in [|from| Request::HeldBack { from }, |from| Request::Stranded { from }] {
-        let mut next = Some(0);
-        while let Some(from) = next {
-            let Reply::Stranded(page) = device.ask(request(from))? else { return unexpected() };
-            page.writes.into_iter().try_for_each(|write| archive.add(Line::UnplacedWrite(write)))?;
-            next = page.next;
-        }
-    }
-    let Reply::Erasures(list) = device.ask(Request::Erasures)? else { return unexpected() };
-    for mut erasure in list.erasures {
-        erasure.entries.iter_mut().for_each(|entry| entry.names.clear());
-        erasure.stragglers.iter_mut().for_each(|straggler| straggler.names.clear());
-        archive.add(Line::Erasure(erasure))?;
-    }
-    Ok(())
+/// Returns what to do next.
+fn send_for_texts(device: &Connection, partial: &[RecordId]) -> Result<String> {
+    let first = &partial[..partial.len().min(MAX_BULK_TEXTS)];
+    let covered: usize = device.client.post_packed("/v1/freight/send-for", &first)?;
+    let by_drive = "run `floodline drive fill` at each other shelter, and `floodline drive take` here";
+    Ok(match covered == partial.len() {
+        true => format!(
+            "It has sent for the texts: repeat this after the vehicles' next round. To bring more than their passes can \
+             carry, {by_drive}"
+        ),
+        false => format!(
+            "It has sent for the texts of only {covered} of them, which is the most for one round of the vehicles. To bring \
+             them all at once, {by_drive}"
+        ),
+    })
 }
 
 fn write(path: &Path, may_be_incomplete: bool, global: &Global) -> Result<()> {
     let (name, device) = (path.display(), &mut Connection::open(global)?);
     ensure!(!path.exists(), "{name} already exists, and was left alone: name another file");
-    // The records are read after this, so they have at least these updates.
-    let Extent { fleet, root, shelter, through } = device.client.post_packed("/v1/freight/extent", &())?;
-    let draft = tempfile::NamedTempFile::new_in(floodline_platform::parent_folder(path));
-    let draft = draft.with_context(|| format!("cannot write {name}"))?;
-    let heading = |format| Heading { format, fleet, fleet_id: fleet_id(&root), shelter, at: wall_clock().0, through };
-    let mut archive = Writer::begin(draft.as_file(), read_new_password("A passphrase for the archive: ")?, heading)?;
-    add_records(device, &mut archive)?;
-    add_the_rest(device, &mut archive)?;
-    let tally = archive.finish()?;
+    // The records are read after this, so they have at least these updates, and flag these devices' values.
+    let Extent { fleet, root, shelter, through, revocations } = device.client.post_packed("/v1/freight/extent", &())?;
+    let Reply::Status(status) = device.ask(Request::Status)? else { return unexpected() };
     ensure!(
-        tally.partial_records == 0 || may_be_incomplete,
-        "nothing was written, because this shelter lacks part of {}. It has sent for the texts: repeat this after the \
-         vehicles' next round. If they are lost for good, add --incomplete",
-        count(tally.partial_records, "record")
+        status.needs_upgrade.is_none() || may_be_incomplete,
+        "this shelter has writes or rulings of a later release, and would leave out what it cannot read: upgrade it first"
     );
-    draft.persist_noclobber(path).with_context(|| format!("cannot write {name}"))?;
-    floodline_platform::sync_parent_folder(path)?;
+    let (draft, fleet_id, revocations) = (Draft::of(path)?, fleet_id(&root), Some(revocations));
+    let heading = |format| Heading { format, fleet, fleet_id, shelter, at: wall_clock().0, through, revocations };
+    let mut archive = Writer::begin(draft.file(), &read_new_password("A passphrase for the archive: ")?, heading)?;
+    let partial = contents::add_all(device, &mut archive)?;
+    let tally = archive.finish()?;
+    if !partial.is_empty() {
+        let (records, advice) = (count(tally.partial_records, "record"), send_for_texts(device, &partial)?);
+        if !may_be_incomplete {
+            bail!(
+                "nothing was written, because this shelter lacks part of {records}, such as {}. {advice}. If they are lost \
+                 for good, add --incomplete",
+                partial[0]
+            );
+        }
+    }
+    draft.keep_as_new()?;
     global
         .output()
         .show(&tally, || format!("Wrote {name}. Nothing can replace a forgotten passphrase.\n{}", describe(&tally)))
@@ -166,6 +150,12 @@ impl End {
             tally.undecided_erasures == 0,
             "that archive leaves out people whose erasure awaits a decision: confirm or undo each in `floodline erasures`, \
              deal with its stragglers, and write the archive again"
+        );
+        ensure!(
+            tally.hidden_writes == 0,
+            "that archive leaves out held-back or stranded writes that an erasure hides, and has not destroyed: run \
+             `floodline held-back --write-again` and `floodline stranded --write-again` at its shelter, deal with any \
+             stragglers, and write the archive again"
         );
         let question =
             "Every device can then destroy its key, so that only this archive is left. Is the operation over?";
@@ -187,6 +177,10 @@ impl Command {
             }
             Self::DestroyKey { ended, yes, key } => {
                 let ending = ended.map(|path| Ending::read(&path)).transpose()?;
+                if Folder::finish_destroying(&global.data())? {
+                    let text = "An earlier command had destroyed this device's key. The store is now gone too.";
+                    return global.output().show(&json!({"destroyed": null}), || text.into());
+                }
                 let folder = open_folder(global, Some(&key))?;
                 let name = folder.enrolment()?.certificate.claims.name;
                 confirm(yes, &format!("Nothing can undo this. Really destroy the key and the store of {name}?"))?;

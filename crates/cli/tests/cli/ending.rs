@@ -1,7 +1,10 @@
 //! An operation ends: its archive is whole, and no key is destroyed while that could lose a report.
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::io::Read;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
 
 use serde_json::{Value, json};
 
@@ -135,4 +138,135 @@ fn a_phone_destroys_its_key_once_three_others_hold_its_report() {
     });
     site.assert_destroyed("phone");
     site.shows("desk", &format!("read {sighting}"), &["children"]);
+}
+
+/// Each file's name and bytes.
+fn files_of(site: &Site, device: &str) -> BTreeMap<String, Vec<u8>> {
+    let files = fs::read_dir(site.path(&format!("devices/{device}"))).unwrap().map(Result::unwrap);
+    files.map(|file| (file.file_name().into_string().unwrap(), fs::read(file.path()).unwrap())).collect()
+}
+
+#[test]
+fn a_store_that_is_missing_or_has_another_name_keeps_the_key_and_a_refusal_changes_nothing() {
+    let mut site = Site::with(&["desk,shelter,North", "phone,handheld,North", "old,handheld,North"]);
+    site.serve("phone");
+    let sighting = site.write("phone", "sighting 'Cy Dunn'");
+    site.signal("phone", "TERM");
+    site.refuses("phone", "destroy-key --yes", &sighting);
+    fs::rename(site.path("devices/phone/store.db"), site.path("devices/phone/store.conflict.db")).unwrap();
+    site.refuses("phone", "destroy-key --yes", "store.db is missing");
+    for name in ["store.mark", "store.db-wal"] {
+        let _ = fs::remove_file(site.path("devices/phone").join(name));
+    }
+    site.refuses("phone", "destroy-key --yes", "store.conflict.db is a store under another name");
+
+    let release = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases/format-14/phone");
+    crate::upgrades::copy_files(&release, &site.path("devices/old"));
+    let before = files_of(&site, "old");
+    site.refuses("old", "destroy-key --yes", "three other");
+    assert!(files_of(&site, "old") == before, "the earlier release can no longer open the folder");
+}
+
+#[test]
+fn a_destruction_that_was_killed_is_finished_by_repeating_the_command() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    site.serve("desk");
+    site.write("desk", "sighting 'Cy Dunn'");
+    site.run("desk", "export people --min-entry-date 1970-01-01T00:00:00Z");
+    site.signal("desk", "TERM");
+    let path = |name| site.path("devices/desk").join(name);
+    assert!(path("pfif-dates").exists());
+    // The fleet's key can still open the store of a folder that has merely lost its keys.
+    fs::remove_file(path("spare.key")).unwrap();
+    fs::rename(path("device.key"), site.path("aside")).unwrap();
+    site.refuses("desk", "destroy-key --yes", "not a device's data folder");
+    assert!(path("store.db").exists());
+
+    fs::rename(site.path("aside"), path("destroyed.key")).unwrap();
+    site.run("desk", "destroy-key --yes");
+    site.assert_destroyed("desk");
+    assert!(!path("pfif-dates").exists());
+}
+
+#[test]
+fn a_shelter_keeps_its_key_while_the_archive_lacks_its_erasure() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    site.serve("desk");
+    let sighting = site.write("desk", "sighting 'Cy Dunn'");
+    site.archive("desk", "archive write all.age").unwrap();
+    site.archive("", "fleet end all.age --yes").unwrap();
+    let erasure = site.json("desk", &format!("erase {sighting} --yes"))["id"].as_str().unwrap().to_owned();
+    site.run("desk", &format!("erasures confirm {erasure} --with-fleet-key --yes"));
+    site.signal("desk", "TERM");
+    site.refuses("desk", "destroy-key --ended operation.ended --yes", &format!("erasure {erasure}"));
+}
+
+#[test]
+fn no_archive_is_written_if_an_erasure_is_undone_meanwhile() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    site.serve("desk");
+    let roster = site.create("desk", "roster", json!({"name": "Mill school", "guest/1": {"name": "Bo Chen"}}));
+    let erasure = site.json("desk", &format!("erase {roster}.1 --yes"))["id"].as_str().unwrap().to_owned();
+    let (proxy, api) = (TcpListener::bind("127.0.0.1:0").unwrap(), site.addresses("desk").api.unwrap());
+    let line = format!("archive write all.age --url http://{}", proxy.local_addr().unwrap());
+    let undo = Arc::new(Mutex::new(Some(site.command("desk", &format!("erasures undo {erasure} --yes")))));
+    // It has the erasure undone once the records have been read.
+    std::thread::spawn(move || {
+        for mut client in proxy.incoming().map(Result::unwrap) {
+            let (mut device, undo) = (TcpStream::connect(api).unwrap(), undo.clone());
+            let (mut from, mut to) = (device.try_clone().unwrap(), client.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            std::thread::spawn(move || {
+                let mut bytes = [0; 4096];
+                while let Ok(length @ 1..) = client.read(&mut bytes) {
+                    if let Some(mut undo) = undo.lock().unwrap().take_if(|_| bytes.starts_with(b"GET /v1/held-back")) {
+                        assert!(undo.output().unwrap().status.success());
+                    }
+                    device.write_all(&bytes[..length]).unwrap();
+                }
+            });
+        }
+    });
+    assert!(site.archive("desk", &line).unwrap_err().contains("the erasures changed meanwhile"));
+    site.archive("desk", "archive write all.age").unwrap();
+    assert!(json!(site.lines_of("all.age")).to_string().contains("Bo Chen"));
+}
+
+#[test]
+fn the_same_words_open_an_archive_a_fleet_key_and_a_folder_however_they_are_typed() {
+    let (from_a_file, decomposed) = ("\u{feff}el río creció\r", "el ri\u{301}o crecio\u{301}");
+    let mut site = Site::with(&["desk,shelter,North"]);
+    site.serve("desk");
+    site.with_password("desk", "archive write all.age", from_a_file).unwrap();
+    site.with_password("desk", "protect José", from_a_file).unwrap();
+    site.with_password("", "fleet passphrase", from_a_file).unwrap();
+    site.signal("desk", "TERM");
+    site.with_password("", "archive verify all.age", decomposed).unwrap();
+    site.with_password("desk", "verify --unlock-as Jose\u{301}", decomposed).unwrap();
+    for (typed, opens) in [(decomposed, true), (from_a_file, true), ("el rio crecio", false)] {
+        let listed = site.command("", "fleet list").env("FLOODLINE_PASSPHRASE", typed).output().unwrap();
+        assert_eq!(listed.status.success(), opens, "{typed}");
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn an_archive_is_written_where_there_are_no_hard_links_and_a_failure_gives_its_cause() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    site.serve("desk");
+    let said = site.archive("desk", "archive write nowhere/all.age").unwrap_err();
+    assert!(said.contains("cannot write nowhere/all.age: No such file"), "{said}");
+    // These are the answers of exFAT by FUSE.
+    let faults = "-f -o /dev/null -e inject=renameat2:error=EINVAL -e inject=link,linkat:error=EPERM";
+    let mut write = std::process::Command::new("strace");
+    write.args(faults.split(' ')).arg(crate::site::program()).args([
+        "--data",
+        "devices/desk",
+        "archive",
+        "write",
+        "all.age",
+    ]);
+    write.current_dir(site.path("")).env("XDG_STATE_HOME", site.path("state"));
+    site.typing(write, PASSPHRASE).unwrap();
+    site.archive("", "archive verify all.age").unwrap();
 }

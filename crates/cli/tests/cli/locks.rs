@@ -13,7 +13,7 @@ use crate::upgrades::copy_files;
 const NAME: &str = "Zenobia Quillfeather";
 
 impl Site {
-    fn typing(&self, mut command: Command, input: &str) -> Result<(), String> {
+    pub fn typing(&self, mut command: Command, input: &str) -> Result<(), String> {
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
         let _ = writeln!(child.stdin.take().unwrap(), "{input}");
         let output = child.wait_with_output().unwrap();

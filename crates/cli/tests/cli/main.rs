@@ -15,6 +15,7 @@ mod full_drives;
 mod headquarters;
 mod keys;
 mod links;
+mod locked_release;
 mod locks;
 mod mixed_folders;
 #[path = "../../../lab/tests/desk/namespaces.rs"]

@@ -396,3 +396,22 @@ fn revoking_a_shelter_names_the_volunteers_that_only_it_had_readmitted() {
     assert_eq!(site.json("east", "revoke north --yes")["cut_off"], serde_json::json!([]));
     site.shows("east", "revoke south --yes", &["cuts off", "Ana (device"]);
 }
+
+#[test]
+fn a_value_that_a_stolen_shelter_changed_and_then_hid_is_put_back_and_its_order_is_named() {
+    let mut site = Site::with(&["north,shelter,North", "south,shelter,South"]);
+    site.tune(&["north", "south"], radio());
+    ["north", "south"].into_iter().for_each(|shelter| site.serve(shelter));
+    let report = site.write("north", "report 'Ana Ruiz' --place Mill --contact Bo");
+    until("the report arrives", || site.finds("south", "Ana Ruiz"));
+    site.run("south", &format!("edit {report} --set status=dead"));
+    let status = |site: &Site| site.json("north", &format!("read {report}"))["fields"]["status"][0]["value"].clone();
+    until("the edit arrives", || status(&site) == "dead");
+    let erasure = site.json("south", &format!("erase {report} --yes"))["id"].as_str().unwrap().to_owned();
+    until("the order arrives", || !site.finds("north", "Ana Ruiz"));
+    site.signal("south", "KILL");
+
+    site.shows("north", "revoke south --yes --undo-since always", &["Undid 1 change", &erasure]);
+    site.run("north", &format!("erasures undo {erasure} --yes"));
+    assert_eq!(status(&site), "missing");
+}

@@ -7,6 +7,8 @@ use serde_json::{Value, json};
 
 use crate::site::{Site, radio, until};
 
+const FIRST_ENCRYPTED: u32 = 15;
+
 /// A copy of the fleet that one release left.
 struct Upgraded {
     site: Site,
@@ -78,7 +80,8 @@ fn check_folders(format: u32) {
     for device in ["desk", "phone"] {
         let secrets =
             crate::secrets::Secrets::of(&fleet.site, device, &["Ruiz", "Haddad", "Church hall", "Tomas Berg"]);
-        assert!(["device.key", "fleet", "store.db"].iter().all(|name| secrets.found().contains(&name.to_string())));
+        let is_in_clear = |name: &&str| secrets.found().contains(&name.to_string());
+        assert!(["device.key", "fleet", "store.db"].iter().all(|name| is_in_clear(name) == (format < FIRST_ENCRYPTED)));
         fleet.site.shows(device, "verify", &["Sound"]);
         // The second start finds the migrations done.
         for signal in ["KILL", "TERM"] {
@@ -141,14 +144,33 @@ fn folders_of_format_14_open_whole() {
 }
 
 #[test]
+fn folders_of_format_15_open_whole() {
+    check_folders(15);
+}
+
+#[test]
+fn a_drive_of_format_15_is_taken_whole() {
+    check_drive(15);
+}
+
+#[test]
 fn a_drive_of_format_14_is_taken_whole() {
     check_drive(14);
 }
 
 #[test]
 fn a_desk_of_format_14_keeps_its_mark_twins_tray_and_saved_search_in_its_folder_and_on_its_drive() {
+    check_desk(14);
+}
+
+#[test]
+fn a_desk_of_format_15_keeps_its_mark_twins_tray_and_saved_search_in_its_folder_and_on_its_drive() {
+    check_desk(15);
+}
+
+fn check_desk(format: u32) {
     for is_restored in [false, true] {
-        let Upgraded { mut site, .. } = Upgraded::from(14);
+        let Upgraded { mut site, .. } = Upgraded::from(format);
         if is_restored {
             floodline_store::erase(site.folder("desk").path()).unwrap();
         }

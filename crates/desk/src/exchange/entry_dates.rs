@@ -43,7 +43,7 @@ pub(crate) struct Run {
 
 impl EntryDates {
     pub fn in_folder(folder: &std::path::Path) -> Self {
-        Self(Arc::new(Mutex::new(folder.join("pfif-dates"))))
+        Self(Arc::new(Mutex::new(folder.join(floodline_node::PFIF_DATES))))
     }
 
     pub async fn begin(&self, min_entry_date: i64, now: impl Fn() -> i64) -> Outcome<Run> {

@@ -7,6 +7,7 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::post;
+use floodline_api::RecordId;
 use floodline_fleet::{Certificate, Role};
 use floodline_replica::{Bookmark, BoxId, Consignment};
 use serde::Serialize;
@@ -27,6 +28,7 @@ pub fn routes() -> Router<Handle> {
         .route("/readers", post(readers))
         .route("/annulled", post(annulled))
         .route("/extent", post(extent))
+        .route("/send-for", post(send_for))
         .route("/standing", post(standing))
         .route("/desk/load", post(load_desk))
         .route("/desk/unload", post(unload_desk).layer(DefaultBodyLimit::max(2 * DeskBackup::MAX_BYTES)))
@@ -66,7 +68,7 @@ async fn readers(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {
 }
 
 async fn annulled(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {
-    pack(handle.with_replica(|replica| replica.annulled_rulings()).await?)
+    pack(handle.with_replica(|replica| replica.leaving().annulled_rulings().clone()).await?)
 }
 
 async fn extent(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {
@@ -75,10 +77,16 @@ async fn extent(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {
     }
     let advice =
         "a repair has left gaps in this shelter's log: write the archive at another, or after a vehicle has passed";
-    let through = handle.with_replica(|replica| replica.leaving().through()).await?;
+    let (through, revocations) =
+        handle.with_replica(|replica| (replica.leaving().through(), replica.leaving().revocations())).await?;
     let through = through.ok_or(Problem::new(StatusCode::CONFLICT, "catching_up", advice))?;
     let (fleet, shelter) = (handle.fleet(), handle.claims().name.clone());
-    pack(Extent { fleet: fleet.name.clone(), root: fleet.root, shelter, through })
+    pack(Extent { fleet: fleet.name.clone(), root: fleet.root, shelter, through, revocations })
+}
+
+async fn send_for(State(handle): State<Handle>, body: Bytes) -> Outcome {
+    let records: Vec<RecordId> = unpack(&body)?;
+    pack(handle.with_replica(move |replica| replica.send_for_texts(&records)).await?)
 }
 
 async fn standing(State(handle): State<Handle>, body: Bytes) -> Outcome {

@@ -22,7 +22,7 @@ pub fn routes() -> Router<Handle> {
         .route("/readmit", post(readmit))
         .route("/annul", post(annul))
         .route("/overwritten", post(overwritten))
-        .route("/put-back-count", post(put_back_count))
+        .route("/put-back", post(put_back))
 }
 
 fn reply(result: Result<impl Serialize, Refusal>) -> Outcome {
@@ -61,7 +61,7 @@ async fn overwritten(State(handle): State<Handle>, Body((device, since)): Body<(
     reply(Ok(search.undone))
 }
 
-async fn put_back_count(State(handle): State<Handle>, Body(body): Body<(RecordId, Edit, String, i64)>) -> Outcome {
+async fn put_back(State(handle): State<Handle>, Body(body): Body<(RecordId, Edit, String, Option<i64>)>) -> Outcome {
     let (record, edit, field, sum) = body;
-    reply(handle.with_replica(move |replica| replica.put_back_count(record, edit, &field, sum)).await?)
+    reply(handle.with_replica(move |replica| replica.put_back(record, edit, &field, sum)).await?)
 }

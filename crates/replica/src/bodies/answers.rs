@@ -166,6 +166,13 @@ impl Replica {
         Ok(())
     }
 
+    /// Sends for the texts that some records lack, as for an archive. Returns how many of the first records that covers.
+    pub fn send_for_texts(&mut self, records: &[floodline_record::RecordId]) -> usize {
+        let covered = self.fetch_requests.fetch_in_bulk(body_reader!(self), records, self.cx.now);
+        self.publish_asks();
+        covered
+    }
+
     /// Keeps a body that its writer has supplied, if it is still asked for and there is room.
     pub(crate) fn keep_as_answer(&mut self, id: UpdateId, body: Body, proof: Option<WriterProof>) {
         let load = Load::Body(id);

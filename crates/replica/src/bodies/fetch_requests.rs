@@ -8,6 +8,7 @@ use floodline_record::{Digest, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use super::answers::OUTLASTS_NEWS_FOR;
+use super::bulk_fetch::BulkFetch;
 use super::fetch_ledger::{Ask, FetchLedger};
 use super::report;
 use crate::bodies::BodyReader;
@@ -52,7 +53,7 @@ pub(crate) struct FetchRequests {
     /// The records that this shelter must complete, though nobody is waiting for them.
     #[serde(skip)]
     completing: BTreeSet<RecordId>,
-    /// Those of `bodies` that only those records lack.
+    /// Those of `bodies` that only those records lack, or that only an archive needs.
     #[serde(skip)]
     unhurried: BTreeSet<UpdateId>,
     /// When the draft was last closed, unless somebody has asked for more since.
@@ -72,6 +73,8 @@ pub(crate) struct FetchRequests {
     published: Option<(Millis, Asks)>,
     #[serde(skip)]
     ledger: FetchLedger,
+    #[serde(skip)]
+    bulk: BulkFetch,
 }
 
 #[derive(Default)]
@@ -84,7 +87,11 @@ pub(super) struct Reviewed {
 
 impl FetchRequests {
     pub fn open(disk: &dyn Disk) -> Self {
-        Self { ledger: FetchLedger::open(disk), ..disk.load(Table::State, KEY).unwrap_or_default() }
+        Self {
+            ledger: FetchLedger::open(disk),
+            bulk: BulkFetch::open(disk),
+            ..disk.load(Table::State, KEY).unwrap_or_default()
+        }
     }
 
     pub fn asks(&self) -> Asks {
@@ -159,6 +166,12 @@ impl FetchRequests {
             self.completing = records;
             cx.timers.set(Timer::PublishAsks, cx.now);
         }
+    }
+
+    /// As [`BulkFetch::replace`]. A person has asked, so the notice is brought up to date at once.
+    pub(super) fn fetch_in_bulk(&mut self, held: BodyReader, records: &[RecordId], now: Millis) -> usize {
+        self.published = None;
+        self.bulk.replace(held, records, now)
     }
 
     pub fn is_answered(&self, name: &str, now: Millis) -> bool {
@@ -280,7 +293,11 @@ impl FetchRequests {
     pub(crate) fn review_soon(&mut self, cx: &mut Context) {
         let has_records =
             self.whole.len() + self.completing.len() + self.ledger.queued() > 0 || self.ledger.has_given_up();
-        if has_records || !self.inquiries.is_empty() || self.draft != Inquiry::default() {
+        if has_records
+            || !self.bulk.texts().is_empty()
+            || !self.inquiries.is_empty()
+            || self.draft != Inquiry::default()
+        {
             cx.timers.set(Timer::PublishAsks, cx.now + Millis(500));
         }
     }
@@ -347,6 +364,8 @@ impl FetchRequests {
             wanted.sort_by_key(|&(turn, _)| turn);
             BTreeMap::from_iter(wanted.into_iter().take(MAX_BODIES).map(|(_, body)| body))
         });
+        self.bulk.review(held, now);
+        unhurried.extend(self.bulk.texts().iter().filter(|(text, _)| !bodies.contains_key(text)));
         self.unhurried = unhurried.keys().copied().collect();
         bodies.append(&mut unhurried);
         let Self { bodies: wished, granted, .. } = self;
@@ -358,8 +377,9 @@ impl FetchRequests {
         reviewed
     }
 
-    pub(crate) fn save_if_changed(&self, disk: &mut dyn Disk) {
+    pub(crate) fn save_if_changed(&mut self, disk: &mut dyn Disk) {
         self.ledger.save_if_changed(disk);
+        self.bulk.save_if_changed(disk);
         if disk.get(Table::State, KEY) != Some(encode(self)) {
             disk.save(Table::State, KEY, self);
         }

@@ -176,6 +176,9 @@ impl Replica {
                 return;
             }
             let (original, stranded) = (write.update.id, self.stranded().describe(write));
+            if stranded.needs_upgrade && stranded.written_again.is_none() {
+                continue;
+            }
             let written = match (stranded.written_again, stranded.into_request(&renamed)) {
                 (Some(stand_in), _) => Ok(stand_in),
                 (None, Request::Create(create)) => self.create(create, &Answer::Nothing).map(|written| written.update),

@@ -7,6 +7,8 @@ pub(crate) mod device_notes;
 mod feed;
 mod forgotten;
 mod gathered;
+#[cfg(test)]
+mod hidden_write_tests;
 mod history;
 mod last_copy;
 pub(crate) mod marks;
@@ -53,7 +55,7 @@ pub(crate) use self::shown::Known;
 use self::shown_copies::ShownCopies;
 pub(crate) use self::sights::Moment;
 pub(crate) use self::status::Tally;
-pub(crate) use self::stranded::StrandedWrites;
+pub(crate) use self::stranded::{StrandedWrites, screened};
 use self::unread::unread;
 pub(crate) use self::view::Presenter;
 use crate::custody::Standing;
@@ -316,7 +318,7 @@ impl Replica {
     }
 
     fn respond(&mut self, number: u64, answer: Answer) {
-        let Some(Pending { request, token, .. }) = self.clients.pending.remove(&number) else { return };
+        let Some(Pending { mut request, token, .. }) = self.clients.pending.remove(&number) else { return };
         if self.clients.pending.is_empty() {
             self.cx.timers.cancel(Timer::Requests);
         }
@@ -332,7 +334,8 @@ impl Replica {
         let fetch = matches!(request, Request::Fetch(_));
         let shown_copies = self.local().shown_copies_in(&answer);
         token.iter().filter(|_| !behind).for_each(|token| self.inherit(token, number));
-        let preempted = Screen(&self.membership.erasures).preempt(&request);
+        let is_written_again = self.stranded().restore_hidden_part(&mut request);
+        let preempted = Screen(&self.membership.erasures).preempt(&request).filter(|_| !is_written_again);
         let result = match request {
             _ if let Some(result) = preempted => result,
             Request::Erasures => Ok(Reply::Erasures(Clerk(self.presenter()).list())),

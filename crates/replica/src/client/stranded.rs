@@ -5,10 +5,11 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Create, Edit, Refusal, Stranded, StrandedWrite};
+use floodline_api::{Create, Edit, Refusal, Request, Stranded, StrandedWrite};
+use floodline_context::release::Wire;
 use floodline_record::{
-    BadWrite, Body, Draft, Original, Record, RecordId, Target, Timestamp, Update, UpdateId, add_origin, is_late_marker,
-    original_in,
+    Action, BadWrite, Body, Draft, Original, Record, RecordId, Target, Timestamp, Update, UpdateId, add_origin,
+    is_late_marker, original_in,
 };
 
 use super::Seen;
@@ -16,6 +17,7 @@ use super::authority::is_trusted_shelter;
 use super::retries::Retries;
 use super::rewritten::stand_in_within;
 use super::values;
+use crate::erasure::Screen;
 use crate::hub::{StandIns, Waiting};
 use crate::log::{Handed, Offset, Write};
 use crate::member::{LocalView, Outbox};
@@ -44,6 +46,23 @@ fn retry_key(original: UpdateId) -> String {
     format!("stranded {original}")
 }
 
+fn is_copy_of_create(original: &StrandedWrite, create: &Create) -> bool {
+    (original.kind, original.about) == (Some(create.kind), create.about) && original.again.set == create.fields
+}
+
+/// A write as a client is shown it. One that an erasure hides is still listed, by its id and its markers, so that it can
+/// be written again and archived.
+pub(crate) fn screened(screen: Screen, write: &mut StrandedWrite) {
+    let whole = write.clone();
+    if !screen.admits_stranded(write) {
+        write.changes = Edit { seen: whole.changes.seen.clone(), key: whole.changes.key.clone(), ..Edit::default() };
+        let markers = whole.again.set.iter().filter(|(name, _)| original_in(name) == Some(whole.update));
+        let set = markers.map(|(name, value)| (name.clone(), value.clone())).collect();
+        write.again = Edit { set, ..write.changes.clone() };
+    }
+    write.hidden = *write != whole;
+}
+
 /// Refuses a stocktake that would give a wrong count if it were written again in `current`.
 fn check_stocktake(outbox: &Outbox, original: &Unshown, current: &Record) -> Result<(), BadWrite> {
     let (update, written) = (&original.update, &outbox.write_cursor.written);
@@ -68,6 +87,7 @@ fn check_stocktake(outbox: &Outbox, original: &Unshown, current: &Record) -> Res
 pub(crate) struct StrandedWrites<'a> {
     pub local: LocalView<'a>,
     pub wall: Timestamp,
+    pub wire: Wire,
     pub membership: &'a Membership,
     pub stand_ins: &'a StandIns,
     pub waiting: &'a Waiting,
@@ -117,6 +137,34 @@ impl StrandedWrites<'_> {
         })
     }
 
+    /// If a request writes again a listed write, as a client is shown that, it is given the part that erasures hide.
+    /// Returns whether it does. The stand-in is hidden just as its original would be, so no erasure need refuse it.
+    pub fn restore_hidden_part(&self, request: &mut Request) -> bool {
+        let erasures = &self.membership.erasures;
+        let set = match &*request {
+            Request::Create(Create { fields: set, .. }) | Request::Edit(_, Edit { set, .. })
+                if !erasures.is_empty() =>
+            {
+                set
+            }
+            _ => return false,
+        };
+        let named: BTreeSet<_> = set.keys().filter_map(|name| original_in(name)).collect();
+        for whole in named.into_iter().filter_map(|id| self.stranded_or_held_back(id)) {
+            let mut shown = whole.clone();
+            screened(Screen(erasures), &mut shown);
+            match request {
+                Request::Create(create) if is_copy_of_create(&shown, create) => create.fields = whole.again.set,
+                Request::Edit(record, edit) if self.is_copy_of(shown, *record, edit) => {
+                    (edit.set, edit.unset) = (whole.again.set, whole.again.unset);
+                }
+                _ => continue,
+            }
+            return true;
+        }
+        false
+    }
+
     /// A marker lets a write fall with another, so a client may set one only by sending the `again` of a write that is
     /// stranded or held back here.
     pub fn check_markers(&self, record: RecordId, edit: &Edit) -> Result<(), Refusal> {
@@ -126,9 +174,7 @@ impl StrandedWrites<'_> {
 
     /// As `check_markers`, for a new record.
     pub fn check_markers_of_create(&self, create: &Create) -> Result<(), Refusal> {
-        self.check_is_copy(create.fields.keys(), create.key.as_deref(), |original| {
-            (original.kind, original.about) == (Some(create.kind), create.about) && original.again.set == create.fields
-        })
+        self.check_is_copy(create.fields.keys(), create.key.as_deref(), |original| is_copy_of_create(&original, create))
     }
 
     fn check_is_copy<'a>(
@@ -144,7 +190,13 @@ impl StrandedWrites<'_> {
         if is_retry {
             return Ok(());
         }
-        if named.iter().filter_map(|&id| self.stranded_or_held_back(id)).any(is_copy_of) {
+        let mut originals = named.iter().filter_map(|&id| self.stranded_or_held_back(id));
+        if let Some(original) = originals.find(|original| is_copy_of(original.clone())) {
+            if original.needs_upgrade {
+                return Err(Refusal::Invalid(
+                    "a later release has added to that write, and this device would drop what it cannot read: upgrade it first".into(),
+                ));
+            }
             return named
                 .iter()
                 .try_for_each(|&id| crate::storage::migrations::check_not_written_again(self.local.disk, id));
@@ -266,6 +318,11 @@ impl StrandedWrites<'_> {
 
     fn describe_parts(&self, mut update: Update, body: Option<Body>) -> StrandedWrite {
         let markers = update.markers();
+        let needs_upgrade = update.extensions().any(|it| it.wire > self.wire.0);
+        let lacks_text = update.body.is_some() && body.is_none();
+        if body.as_ref().is_none_or(Body::is_tombstone) {
+            update.changes.retain(|change| !matches!(change.action, Action::SetLong(_)));
+        }
         // Taken alone, it has no earlier amounts to absorb.
         update.changes.iter_mut().for_each(|change| change.absorbed = 0);
         let mut alone = Record::default();
@@ -274,6 +331,12 @@ impl StrandedWrites<'_> {
             values::as_edit(self.membership, &alone, &body.map(|body| (update.id, body)).into_iter().collect());
         // If it is a stand-in itself, its markers have counted, but it adds nothing of its own.
         changes.add.retain(|field, _| update.changes.iter().any(|change| *change.field == **field));
+        let condemned = self.membership.erasures.condemned.get();
+        let is_kept = |field: &String| !condemned.takes_field(update.record(), field);
+        changes.set.retain(|field, _| is_kept(field));
+        changes.add.retain(|field, _| is_kept(field));
+        changes.unset.retain(is_kept);
+        drop(condemned);
         let changes = Edit { seen: Some(update.replaces_everywhere()), key: Some(retry_key(update.id)), ..changes };
         let mut again = Edit { add: BTreeMap::new(), ..changes.clone() };
         again.set.extend(markers);
@@ -288,6 +351,9 @@ impl StrandedWrites<'_> {
             written_again: self.stand_in_for(update.id),
             changes,
             again,
+            hidden: false,
+            lacks_text,
+            needs_upgrade,
         }
     }
 

@@ -75,7 +75,7 @@ impl Screen<'_> {
         edit.add.retain(|field, _| !self.hides_field(record, field));
     }
 
-    fn admits_stranded(self, write: &mut StrandedWrite) -> bool {
+    pub fn admits_stranded(self, write: &mut StrandedWrite) -> bool {
         let is_a_straggler =
             write.kind.is_some() && self.subject_of_create(write.about, write.changes.set.iter(), |_| false).is_some();
         self.strip(write.record, &mut write.changes);
@@ -118,7 +118,9 @@ impl Screen<'_> {
             Reply::Links(links) => {
                 links.pairs.retain(|(one, other)| one.is_a_key() || !(self.0.hides(one) || self.0.hides(other)))
             }
-            Reply::Stranded(stranded) => stranded.writes.retain_mut(|write| self.admits_stranded(write)),
+            Reply::Stranded(stranded) => {
+                stranded.writes.iter_mut().for_each(|write| crate::client::screened(self, write))
+            }
             // An erasure must not lift a mark, which also covers the person's entries that nobody has linked.
             Reply::Marks(_) => {}
             // Staff must see whom they are deciding on.

@@ -33,7 +33,7 @@ impl Testbed {
         Ok(erasure)
     }
 
-    pub(super) fn erase(&mut self, device: usize, entries: &[EntryId]) -> ErasureId {
+    pub(crate) fn erase(&mut self, device: usize, entries: &[EntryId]) -> ErasureId {
         self.rule(device, ErasureRuling::Order(Erase { entries: entries.into(), ..Erase::default() })).unwrap().id
     }
 
@@ -41,14 +41,14 @@ impl Testbed {
         self.rule(device, ErasureRuling::Confirm(id, Confirm::default())).map(|erasure| erasure.state)
     }
 
-    pub(super) fn confirm_with_key(&mut self, device: usize, id: ErasureId, seed: u8) -> Result<ErasureState, Refusal> {
+    pub(crate) fn confirm_with_key(&mut self, device: usize, id: ErasureId, seed: u8) -> Result<ErasureState, Refusal> {
         let digest = self.devices[device].membership.erasures.get(id).unwrap().dossier().digest();
         let signature = confirm_as_fleet(&Authority::found("province", Timestamp(0), [seed; 32]), &digest);
         let confirm = Confirm { fleet_signature: Some(signature.0), ..Confirm::default() };
         self.rule(device, ErasureRuling::Confirm(id, confirm)).map(|erasure| erasure.state)
     }
 
-    pub(super) fn undo(&mut self, device: usize, id: ErasureId) -> Result<ErasureState, Refusal> {
+    pub(crate) fn undo(&mut self, device: usize, id: ErasureId) -> Result<ErasureState, Refusal> {
         self.rule(device, ErasureRuling::Undo(id, Undo::default())).map(|erasure| erasure.state)
     }
 
@@ -56,7 +56,7 @@ impl Testbed {
         self.devices[..PHONE].iter().map(|it| it.membership.erasures.get(id).unwrap().state()).collect()
     }
 
-    pub(super) fn is_erased(&mut self, device: usize, record: RecordId) -> bool {
+    pub(crate) fn is_erased(&mut self, device: usize, record: RecordId) -> bool {
         self.ask(device, Request::Read(record)) == Reply::Reading(Reading::Erased)
     }
 }

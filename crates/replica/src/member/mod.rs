@@ -92,6 +92,9 @@ impl Replica {
             }
             self.subscription = fingerprint(&subscription);
             self.send(hub, ToHub::Subscribe(subscription));
+            if hub != LOCAL && !self.is_read_only && self.cache.with_leases().next().is_some() {
+                crate::leaving::word_from_peers::set_awaits_refresh(&mut *self.cx.disk, true);
+            }
             remerge::ask_for_mended_copies(&mut self.cx, &self.cache, &mut self.links);
         }
         self.subscribed = true;

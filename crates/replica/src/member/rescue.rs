@@ -120,6 +120,9 @@ fn refresh_to_log(log: &IndexedLog, log_holes: &Holes, me: DeviceId, device: Dev
 
 impl Replica {
     pub(super) fn note_served(&mut self) {
+        if self.subscribed && !self.is_read_only {
+            crate::leaving::word_from_peers::set_awaits_refresh(&mut *self.cx.disk, false);
+        }
         if self.subscribed && !self.is_between_hubs() {
             self.loss = Loss::default();
             self.outbox.shorten_left(&mut *self.cx.disk, &self.cache.cut.frontier);

@@ -107,10 +107,6 @@ impl Replica {
         self.membership.verdicts.standing().union(&own).copied().collect()
     }
 
-    pub fn annulled_rulings(&self) -> BTreeSet<Ruled> {
-        self.membership.verdicts.annulled().clone()
-    }
-
     /// The device need not be known here: one that was enrolled later may be stolen before it has met anybody.
     pub(crate) fn declare(&mut self, device: DeviceId, revoked: bool) -> Result<Reply, Refusal> {
         if self.me.role != Role::Shelter {
@@ -174,14 +170,23 @@ impl Replica {
         Ok(())
     }
 
-    /// Makes an edit that was worked out when the amounts in `field` came to `sum`. The new count absorbs any that have
+    /// Makes one of an undoing's edits, even to an entry that an erasure hides, since that erasure may be undone. For a
+    /// count, `sum` is what the amounts in `field` came to when the edit was worked out. The new count absorbs any that have
     /// come since, so they are added to it.
-    pub fn put_back_count(&mut self, id: RecordId, mut edit: Edit, field: &str, sum: i64) -> Result<(), Refusal> {
+    pub fn put_back(&mut self, id: RecordId, mut edit: Edit, field: &str, sum: Option<i64>) -> Result<(), Refusal> {
         if self.has_cache() {
             return Err(Refusal::NotAShelter);
         }
-        let added = self.local().own_copy(id).and_then(|record| Some(record.fields.get(field)?.added));
-        add_to_count(&mut edit, field, added.unwrap_or(sum).wrapping_sub(sum));
+        if self.membership.erasures.condemned.get().takes_field(id, field) {
+            return Err(Refusal::Erased);
+        }
+        if self.past.is_behind(self.log.vector()) {
+            return Err(Refusal::CatchingUp);
+        }
+        if let Some(sum) = sum {
+            let added = self.local().own_copy(id).and_then(|record| Some(record.fields.get(field)?.added));
+            add_to_count(&mut edit, field, added.unwrap_or(sum).wrapping_sub(sum));
+        }
         self.stranded().check_markers(id, &edit)?;
         self.edit(id, edit, &Answer::Nothing).map(drop)
     }

@@ -57,7 +57,7 @@ pub struct Undoing {
 pub struct Undone {
     /// Each writes one earlier value again, in place of the suspect ones.
     pub edits: Vec<(RecordId, Edit)>,
-    /// For each count among those, the sum of its amounts when its edit was worked out. See [`Replica::put_back_count`].
+    /// For each count among those, the sum of its amounts when its edit was worked out. See [`Replica::put_back`].
     #[serde(default)]
     pub sums: Vec<(RecordId, String, i64)>,
     /// Fields whose earlier value is long, and not on this device.
@@ -71,6 +71,9 @@ pub struct Undone {
     pub by_hand: Vec<(RecordId, String)>,
     /// Counts that the device added to, or took from. Only a new count can put those right.
     pub counts: Vec<(RecordId, String)>,
+    /// Fields that a final erasure has destroyed, so that there is nothing to put back.
+    #[serde(default)]
+    pub erased: Vec<(RecordId, String)>,
     /// The positions that a revoked shelter gave camps before the theft. Each is to be set again.
     #[serde(default)]
     pub positions: Vec<floodline_api::Locate>,
@@ -358,6 +361,11 @@ impl Undoer<'_> {
             {
                 continue;
             }
+            if self.membership.erasures.condemned.get().takes_field(id, name) {
+                let is_changed = field.values.iter().any(|value| suspect.contains(&value.by));
+                undone.erased.extend(is_changed.then(|| (id, name.to_string())));
+                continue;
+            }
             let is_unreadable = |value: &Value| {
                 suspect.contains(&value.by) && value.slot != Slot::Removed && self.json_of(field, value).is_none()
             };
@@ -626,6 +634,27 @@ mod tests {
         assert_eq!(edit.set["status"], "alive");
     }
 
+    #[test]
+    fn a_value_is_put_back_under_an_erasure_that_may_be_undone_and_is_named_under_a_final_one() {
+        let mut bed = Testbed::divided(&[(Shelter, Some(0)), (Shelter, Some(0))]);
+        let [ana, bo] =
+            ["Ana Ruiz", "Bo Chen"].map(|name| bed.create(DESK, json!({"name": name, "status": "missing"})));
+        bed.meet(1, DESK);
+        [ana, bo].into_iter().for_each(|report| _ = bed.edit(1, report, json!({"set": {"status": "dead"}})));
+        let [pending, final_one] = [ana, bo].map(|report| bed.erase(1, &[report.into()]));
+        bed.meet(1, DESK);
+        bed.confirm_with_key(DESK, final_one, 255).unwrap();
+
+        let Undone { edits, erased, .. } = plan(&mut bed, 1);
+        let [(record, edit)] = &edits[..] else { panic!("{edits:?}") };
+        assert_eq!((*record, erased), (ana, vec![(bo, "status".into())]));
+        assert_eq!(bed.devices[DESK].put_back(bo, edit.clone(), "status", None), Err(floodline_api::Refusal::Erased));
+        bed.devices[DESK].put_back(ana, edit.clone(), "status", None).unwrap();
+        assert!(bed.is_erased(DESK, ana));
+        bed.undo(DESK, pending).unwrap();
+        assert_eq!(bed.read(DESK, ana).unwrap().value("status"), Some(&json!("missing")));
+    }
+
     /// Revokes a phone, and works out how to undo all its edits.
     pub(super) fn plan(bed: &mut Testbed, phone: usize) -> Undone {
         let thief = bed.devices[phone].me.device;
@@ -742,7 +771,7 @@ mod tests {
             let Undone { edits, sums, .. } = plan(&mut bed, PHONE);
             bed.edit(DESK, rice, json!({"add": {"quantity": -4}}));
             let ([(_, edit)], [(_, field, sum)]) = (&edits[..], &sums[..]) else { panic!("{edits:?} {sums:?}") };
-            bed.devices[DESK].put_back_count(rice, edit.clone(), field, *sum).unwrap();
+            bed.devices[DESK].put_back(rice, edit.clone(), field, Some(*sum)).unwrap();
             assert_eq!(bed.read(DESK, rice).unwrap().value("quantity"), Some(&json!(count)));
         }
     }
