@@ -47,15 +47,17 @@ fn a_new_laptop_needs_the_fleets_key_only_once_for_a_drive() {
     site.sighting("north", "Ana Ruiz");
     site.run("north", "drive fill usb");
     site.run("later", "drive take usb --fleet fleet.key");
+    site.empty("later");
+    site.refuses("later", "drive take usb --fleet missing.key --new-session", "cannot open");
+    site.run("later", "drive take usb --fleet fleet.key --new-session");
+    site.run("later", "drive take usb --fleet missing.key");
+
     site.run("later", "drive fill usb");
     site.run("north", "drive take usb");
     let news = site.sighting("north", "Bo Chen");
     site.run("north", "drive fill usb");
     site.run("later", "drive take usb --fleet missing.key");
     assert!(site.has_whole("later", &news));
-
-    site.empty("later");
-    site.refuses("later", "drive take usb --fleet missing.key --new-session", "cannot open");
 }
 
 #[test]
