@@ -140,6 +140,13 @@ pub enum What {
     ListedErasures(u64),
     /// It said that this erasure of that record has been undone.
     CalledUndone(RecordId, u64),
+    /// It answered an `AskedToDecide`, with the erasure for which that decision now stands. There is none if it refused,
+    /// or if the erasure was already past that decision.
+    Decided(RecordId, Decision, Option<u64>),
+    /// Its disk has gained the undo of this erasure, or an inspection has found it there.
+    StoredUndo(u64),
+    /// Its disk has gained a notice of its own that makes this erasure final.
+    Witnessed(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -776,3 +776,62 @@ fn in_the_end_a_read_says_erased_only_if_its_device_lists_an_erasure_that_stands
         assert_eq!(tale.broken().contains(&Clause::Hidden), !stands);
     }
 }
+
+/// The shelter has ordered an erasure. Ana's device is a shelter of another camp, and Ben's is a truck.
+fn tale_of_a_confirmation(is_accepted: bool) -> (Tale, UpdateId) {
+    let mut tale = Tale::new();
+    (tale.history.devices[1].role, tale.history.devices[1].camp) = (Role::Shelter, Some("south".into()));
+    tale.history.devices[2].role = Role::Truck;
+    let report = tale.write(SHELTER, None);
+    let record = tale.writes[report].0.record;
+    for (device, decision, erasure) in
+        [(SHELTER, Decision::Order, Some(1)), (ANA, Decision::Confirm, is_accepted.then_some(1))]
+    {
+        tale.tell(device, What::AskedToDecide(record, decision));
+        tale.tell(device, What::Decided(record, decision, erasure));
+    }
+    (tale, record)
+}
+
+#[test]
+fn an_erasure_is_final_only_once_a_confirmation_has_been_accepted_and_witnessed() {
+    for (is_accepted, witness, is_broken) in [
+        (true, Some(BEN), false),
+        (false, Some(BEN), true),
+        (true, None, true),
+        (true, Some(ANA), true),
+        (true, Some(CHE), true),
+    ] {
+        let (mut tale, record) = tale_of_a_confirmation(is_accepted);
+        witness.into_iter().for_each(|witness| tale.tell(witness, What::Witnessed(1)));
+        tale.tell(SHELTER, What::CalledErased { record, is_final: true, erasure: Some(1) });
+        assert_eq!(!tale.broken().is_empty(), is_broken, "{is_accepted}, {witness:?}");
+    }
+}
+
+#[test]
+fn a_lost_disk_does_not_free_a_witness_from_an_undo_that_has_reached_all_of_them() {
+    for (has_reached_all, is_disk_lost, is_broken) in [(false, false, true), (true, true, true), (false, true, false)] {
+        let (mut tale, _) = tale_of_a_confirmation(true);
+        tale.tell(BEN, What::StoredUndo(1));
+        if has_reached_all {
+            tale.tell(SHELTER, What::StoredUndo(1));
+        }
+        if is_disk_lost {
+            tale.tell(BEN, What::Befell(Fate::DiskLost));
+        }
+        tale.tell(BEN, What::Witnessed(1));
+        assert_eq!(tale.broken() == [Clause::Destroyed], is_broken, "{has_reached_all}, {is_disk_lost}");
+    }
+}
+
+#[test]
+fn an_order_that_was_refused_hides_nothing() {
+    let mut tale = Tale::new();
+    let report = tale.write(SHELTER, None);
+    let record = tale.writes[report].0.record;
+    tale.tell(SHELTER, What::AskedToDecide(record, Decision::Order));
+    tale.tell(SHELTER, What::Decided(record, Decision::Order, None));
+    tale.tell(SHELTER, What::CalledErased { record, is_final: false, erasure: None });
+    assert_eq!(tale.broken(), [Clause::Hidden]);
+}

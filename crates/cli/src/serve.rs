@@ -54,6 +54,8 @@ impl Serve {
         let _ = rlimit::increase_nofile_limit(MAX_OPEN_FILES);
         let mut setup = Setup::new(folder.clone())?;
         setup.options.wire = crate::WIRE;
+        // The lab enrols the same devices at the same paths in every run.
+        setup.state_folder = self.driven.is_none().then(floodline_platform::state_folder);
         setup.config.api = self.api.unwrap_or(setup.config.api);
         setup.config.links = self.links.unwrap_or(setup.config.links);
         crate::desk::load_wording(data)?;

@@ -131,4 +131,29 @@ pub enum Action {
     News(Vec<std::sync::Arc<floodline_record::Update>>),
     /// An erasure has been ordered, confirmed or undone. Whoever keeps anything from a reply must ask for the erasures.
     Erasures,
+    /// Keep these bytes outside the disk, in place of the last for that memento, and give them to the next replica.
+    Remember(Memento, Vec<u8>),
 }
+
+/// What a host keeps for a replica outside its disk, so that an older copy of the disk can be told from a restart.
+/// Each lists only ids. Hosts keep them across releases, so their encodings are stored formats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Memento {
+    /// The updates on which the marks of "do not disclose" rest.
+    Marks,
+    /// The erasures that have been undone.
+    Undos,
+}
+
+impl Memento {
+    pub const ALL: [Self; 2] = [Self::Marks, Self::Undos];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Marks => "marks",
+            Self::Undos => "undos",
+        }
+    }
+}
+
+pub type Mementos = std::collections::BTreeMap<Memento, Vec<u8>>;

@@ -26,7 +26,7 @@ impl Index {
         Some(updates.iter().map(strip).collect())
     }
 
-    /// Takes the condemned entries out of every row, and keeps them out from now on. The caller must have saved them.
+    /// Takes the condemned entries out of every row, and keeps them out from now on. They must be saved in the same commit.
     pub fn destroy(
         &mut self,
         disk: &mut dyn Disk,

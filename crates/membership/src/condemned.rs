@@ -30,6 +30,18 @@ impl Condemned {
         disk.save(Table::State, KEY, self);
     }
 
+    /// Keeps it through a repair, which may have lost the notices that it came from. The rows are then swept again.
+    pub fn salvage(self, disk: &mut dyn Disk) {
+        if !self.is_empty() {
+            Self { is_destroyed: false, ..self }.save(disk);
+        }
+    }
+
+    pub(crate) fn guests_of(&self, roster: RecordId) -> impl Iterator<Item = &EntryId> {
+        let entries = self.entries.range(EntryId::from(roster)..).take_while(move |entry| entry.record == roster);
+        entries.filter(|entry| entry.guest.is_some())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
@@ -138,6 +150,7 @@ impl SharedCondemned {
         for update in updates.into_iter().take(if condemned.is_empty() { 0 } else { usize::MAX }) {
             if condemned.takes_text_of(update) && !condemned.takes_text(update.id) {
                 condemned.edits.insert(update.id);
+                condemned.is_destroyed = false;
             }
         }
         condemned.edits.len() > before

@@ -101,6 +101,12 @@ impl Dossier {
         ErasureId(u64::from_be_bytes(std::array::from_fn(|at| self.hash().as_bytes()[at])))
     }
 
+    /// A stolen shelter can enrol handhelds, so those witness nothing.
+    pub fn may_be_witnessed_by(&self, membership: &Membership, device: DeviceId) -> bool {
+        self.confirmation.as_ref().is_some_and(|it| it.act.by != device)
+            && membership.get(device).is_some_and(|it| it.role != Role::Handheld)
+    }
+
     /// Checks that `author` may announce that step of the erasure `id` with this dossier.
     pub fn verify(&self, membership: &Membership, id: ErasureId, step: Step, author: DeviceId) -> Result<(), Fault> {
         let claims = |device| membership.get(device).ok_or(Fault::UnknownSigner);
@@ -121,9 +127,12 @@ impl Dossier {
             (Step::Confirmed | Step::Final, Some(Confirmation { act, is_the_fleets: false, signature }), None) => {
                 membership.verify(act.by, CONFIRMATION, &encode(&(self.digest(), act)), signature)?;
                 require(Site::of(claims(act.by)?) != Site::of(claims(orderer)?))?;
-                // A stolen shelter can enrol handhelds, so those witness nothing.
-                let is_a_witness = author != act.by && claims(author)?.role != Role::Handheld;
-                require(if step == Step::Final { is_a_witness } else { author == act.by })
+                claims(author)?;
+                require(if step == Step::Final {
+                    self.may_be_witnessed_by(membership, author)
+                } else {
+                    author == act.by
+                })
             }
             _ => Err(Fault::Forged),
         }
@@ -184,7 +193,7 @@ impl Erasures {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.cases.is_empty()
+        self.cases.is_empty() && self.condemned.get().is_empty()
     }
 
     pub fn get(&self, id: ErasureId) -> Option<&Case> {
@@ -195,37 +204,51 @@ impl Erasures {
         self.cases.iter().map(|(&id, case)| (id, case))
     }
 
+    pub fn undone(&self) -> impl Iterator<Item = ErasureId> {
+        self.iter().filter(|(_, case)| case.undo().is_some()).map(|(id, _)| id)
+    }
+
     fn standing<'a>(&'a self, ids: &'a BTreeSet<ErasureId>) -> impl Iterator<Item = &'a Order> {
         let cases = ids.iter().map(|id| &self.cases[id]);
         cases.filter(|case| case.state() != ErasureState::Undone).map(|case| &case.dossier().order)
     }
 
     /// Whether an erasure that has not been undone names that entry or import key, or the record that the entry is in.
+    /// What has been destroyed stays hidden even if damage has taken its erasure's notices.
     pub fn hides(&self, entry: &EntryId) -> bool {
         let is_named = |entry| self.naming.get(entry).is_some_and(|ids| self.standing(ids).next().is_some());
-        is_named(entry) || (entry.guest.is_some() && is_named(&entry.record.into()))
+        is_named(entry)
+            || (entry.guest.is_some() && is_named(&entry.record.into()))
+            || self.condemned.get().takes(entry)
     }
 
     /// The hidden guests of a roster, each with the prints of their names.
-    pub fn hidden_guests(&self, roster: RecordId) -> BTreeMap<&EntryId, BTreeSet<String>> {
+    pub fn hidden_guests(&self, roster: RecordId) -> BTreeMap<EntryId, BTreeSet<String>> {
         let named = self.naming.range(EntryId::from(roster)..).take_while(|(entry, _)| entry.record == roster);
         let guests = named.filter(|(entry, _)| entry.guest.is_some() && self.hides(entry));
         let prints = |entry, ids| self.standing(ids).filter_map(move |order| order.entries.get(entry)).flatten();
-        guests.map(|(entry, ids)| (entry, prints(entry, ids).cloned().collect())).collect()
+        let destroyed = Vec::from_iter(self.condemned.get().guests_of(roster).map(|it| (it.clone(), BTreeSet::new())));
+        let guests = guests.map(|(entry, ids)| (entry.clone(), prints(entry, ids).cloned().collect()));
+        destroyed.into_iter().chain(guests).collect()
     }
 }
 
 impl Membership {
-    /// The confirmations that this device should now make final, by announcing them as their witness.
-    pub fn confirmations_to_witness(&self, me: DeviceId) -> Vec<(ErasureId, Dossier)> {
+    /// The confirmations of the erasures that are `due` which this device is entitled to witness.
+    pub fn confirmations_to_witness(
+        &self,
+        me: DeviceId,
+        is_due: impl Fn(&ErasureId) -> bool,
+    ) -> Vec<(ErasureId, Dossier)> {
         let is_sound = |dossier: &&Dossier| {
             let signers = dossier.confirmation.iter().map(|it| it.act.by).chain([dossier.order.act.by]);
             let sites = BTreeSet::from_iter(signers.clone().filter_map(|it| Some(self.site_of(self.get(it)?))));
             sites.len() == 2
                 && !signers.chain([me]).any(|signer| self.is_revoked(signer))
+                && dossier.may_be_witnessed_by(self, me)
                 && dossier.verify(self, dossier.id(), Step::Final, me).is_ok()
         };
-        let waiting = self.erasures.iter().filter(|(_, case)| case.state() == ErasureState::Confirmed);
+        let waiting = self.erasures.iter().filter(|(id, case)| case.state() == ErasureState::Confirmed && is_due(id));
         waiting.filter_map(|(id, case)| Some((id, case.at(Step::Confirmed).find(is_sound)?.clone()))).collect()
     }
 }

@@ -33,6 +33,7 @@ const PERSISTENT: (u32, Duration, Duration) = (5, Duration::from_secs(600), Dura
 pub struct Device {
     pub folder: StoreFolder,
     pub options: Options,
+    pub mementos: Option<crate::mementos::Mementos>,
     pub surroundings: Box<dyn Surroundings>,
     pub bell: Bell,
     pub time: crate::time::SharedTime,
@@ -220,7 +221,8 @@ impl Device {
     }
 
     fn open_replica(&mut self, disk: Box<dyn Disk>, is_read_only: bool) -> Result<Replica, DiskError> {
-        let (options, now) = (Options { is_read_only, ..self.options.clone() }, self.surroundings.now());
+        let mementos = self.mementos.as_ref().map(|it| it.read()).unwrap_or_default();
+        let (options, now) = (Options { is_read_only, mementos, ..self.options.clone() }, self.surroundings.now());
         let mut replica = Replica::open(self.folder.enrolment.clone(), disk, options, crate::random(), now)?;
         self.last_heard.open(&DeskRows(replica.disk()));
         Ok(replica)
@@ -437,6 +439,7 @@ impl Device {
 
     /// The disk has been synced.
     fn act(&mut self, actions: Vec<Action>, clients: &mut Clients) {
+        self.mementos.iter().for_each(|mementos| mementos.save(&actions));
         clients.work.drain(..).for_each(|tell| tell(Ok(())));
         for action in actions {
             self.last_heard.note(&action, crate::wall_clock());

@@ -27,6 +27,7 @@ mod key_files;
 mod keyring;
 mod known_devices;
 mod last_heard;
+mod mementos;
 mod node;
 mod recovery;
 mod revocation;

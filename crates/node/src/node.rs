@@ -71,6 +71,8 @@ pub struct Setup {
     pub serves_http: bool,
     /// Off for the lab, whose thieves run programs that do not lock themselves.
     pub locks_when_revoked: bool,
+    /// A folder outside the data folder, for what tells an older copy of that from the latest.
+    pub state_folder: Option<std::path::PathBuf>,
     pages: Option<Pages>,
     locked_pages: Router,
     surroundings: Option<MakeSurroundings>,
@@ -85,6 +87,7 @@ impl Setup {
             syncing: Syncing::Real,
             serves_http: true,
             locks_when_revoked: true,
+            state_folder: None,
             pages: None,
             locked_pages: Router::new(),
             surroundings: None,
@@ -200,7 +203,9 @@ impl Setup {
             tracing::warn!(%error, "commands will look for this device at `api` in floodline.toml");
         }
 
+        let me = &store_folder.enrolment.certificate.claims;
         let device = Device {
+            mementos: self.state_folder.map(|outside| crate::mementos::Mementos::new(&outside, folder.path(), me)),
             folder: store_folder,
             options: Options {
                 holds_everything: config.hold_everything,

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use floodline_api::ErasureId;
 use floodline_disk::Table;
-use floodline_record::{Body, Update, UpdateId};
+pub use floodline_membership::erasures::Step;
+use floodline_record::{Body, DeviceId, Update, UpdateId};
 
 use crate::bodies::{Bundle, unchecked_body};
 use crate::custody::holdings::Lane;
+use crate::gossip::state::Topic;
 use crate::inventory::Content;
 pub use crate::inventory::CopyKind;
 use crate::log::{Segment, Write};
@@ -22,6 +25,14 @@ pub struct Contents {
 
 /// The tables of the copies that a device answers for. It only carries the other kinds, and no receipt speaks of those.
 pub const HOLDING: [Table; 5] = [Table::Outbox, Table::Waiting, Table::Loose, Table::Segments, Table::Bundles];
+
+/// The step of an erasure that a row is the notice of, with that erasure and the notice's author.
+pub fn erasure_step(table: Table, key: &[u8]) -> Option<(ErasureId, Step, DeviceId)> {
+    match (table == Table::Notices).then(|| decode(key))?? {
+        (Topic::Erasure(id, step), author) => Some((id, step, author)),
+        _ => None,
+    }
+}
 
 /// Decodes one row of a table in `HOLDING`.
 pub fn row(table: Table, value: &[u8]) -> Option<Contents> {

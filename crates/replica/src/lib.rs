@@ -237,6 +237,7 @@ pub struct Replica {
     second_copies: custody::copies::SecondCopies,
     recent_changes: repair::RecentChanges,
     sweep: erasure::Sweep,
+    witness: erasure::Witness,
     /// Contacts in a row that ended before their summaries did.
     starved_contacts: u32,
     tally: Tally,
@@ -258,7 +259,7 @@ impl Replica {
         let mut membership = Membership::new(&enrolment, options.checks.clone());
         membership.own_disputes = districts::disputes::last_found(&*disk, me.role);
         membership.erasures.condemned = floodline_membership::condemned::SharedCondemned::open(&*disk);
-        let disk = erasure::ErasingDisk::over(disk, &membership.erasures.condemned);
+        let disk = erasure::ErasingDisk::over(disk, &membership.erasures.condemned, options.is_read_only);
         let sweep = erasure::Sweep::new(&membership.erasures.condemned, options.search_ahead.clone());
         let orphans = Orphans::open(&*disk);
         let log = IndexedLog::open(&*disk, &me, &options, now.wall, orphans.end());
@@ -280,6 +281,7 @@ impl Replica {
             time: Timekeeper::open(&*disk, me.role, membership.fleet.founded, started, now.wall),
             outbox: Outbox::open(&*disk, included),
             gossip: GossipState::open(&*disk, &mut membership),
+            witness: erasure::Witness::open(&*disk, &membership, me.device, started, &options.mementos),
             districts: Districts::open(&*disk, &me, &membership, started + SAVE_CLOCK_EVERY),
             scoping: Scoping::open(&*disk, &membership),
             history: History::open(&*disk, (me.role == floodline_fleet::Role::Shelter).then_some(&*log)),
@@ -370,6 +372,9 @@ impl Replica {
             cache,
             sweep,
         };
+        if !replica.is_read_only {
+            doubts::compare_memento(&mut replica.cx, &replica.log, &options.mementos);
+        }
         replica.start();
         replica.cx.disk.commit().map(|()| replica)
     }
@@ -421,7 +426,11 @@ impl Replica {
         self.review_orphans();
         self.districts.review_scoping_soon(&mut self.cx);
         self.announce_self();
-        self.witness_erasures();
+        // Release 0.3.0 kept an undone erasure's confirmations.
+        for id in self.membership.erasures.undone() {
+            self.gossip.drop_undone_confirmations(&mut *self.cx.disk, &self.membership, id);
+        }
+        self.witness.remember_undos(&mut self.cx, self.membership.erasures.undone());
         self.fold_soon();
         if self.me.role.is_vehicle() {
             self.attach(Some(LOCAL));
@@ -559,6 +568,7 @@ impl Replica {
                 self.ring(timer);
                 continue;
             }
+            self.witness_erasures();
             let grown = self.body_store.take_grown();
             signer!(self).give_receipts(&mut self.cx, &mut self.links, &self.exchanges, grown);
             self.send_evidence();
@@ -820,7 +830,7 @@ impl Replica {
         self.districts.meet_all(&mut self.cx, &self.membership, self.links.values());
         self.districts.review_scoping_soon(&mut self.cx);
         self.review_floor();
-        self.witness_erasures();
+        self.witness.look_again();
         if self.lost_spans.review(&mut self.cx, &self.membership, &self.gossip, &self.log, self.duty, &self.hub) {
             self.retry_parked(true);
         }

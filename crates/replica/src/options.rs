@@ -46,4 +46,6 @@ pub struct Options {
     pub headquarters_budget: Option<u64>,
     /// The host keeps it true while a thief could read the disk. Peers are told as they link.
     pub is_unprotected: std::sync::Arc<std::sync::atomic::AtomicBool>,
+    /// The latest of each that an earlier replica of this device has had the host remember.
+    pub mementos: crate::Mementos,
 }

@@ -33,6 +33,8 @@ pub(crate) struct Testbed {
     pub unreachable: Vec<usize>,
     /// Devices whose settings list all the others as peers.
     pub listing: Vec<usize>,
+    /// What each device's host keeps outside its disk.
+    pub mementos: BTreeMap<usize, crate::Mementos>,
 }
 
 /// The two ends of a link, each with its device's index.
@@ -114,6 +116,7 @@ impl Testbed {
             thin: Vec::new(),
             unreachable: Vec::new(),
             listing: Vec::new(),
+            mementos: BTreeMap::new(),
         };
         bed.wait(Millis::minutes(1));
         bed
@@ -135,6 +138,9 @@ impl Testbed {
         let actions = self.devices[device].poll().unwrap();
         for action in &actions {
             match (action, &mut self.gathered) {
+                (Action::Remember(memento, bytes), _) => {
+                    self.mementos.entry(device).or_default().insert(*memento, bytes.clone());
+                }
                 (Action::Beacon(beacon), _) => {
                     self.beacons.remove(&Address(device as u64));
                     self.beacons.extend(beacon.clone().map(|beacon| (Address(device as u64), beacon)));
@@ -204,7 +210,9 @@ impl Testbed {
     /// Opens a device that has no links again, on the same disk.
     pub fn restart(&mut self, device: usize, is_read_only: bool) {
         let mut old = self.devices.remove(device);
-        let (options, mut seed) = (Options { is_read_only, wire: old.cx.wire, ..Options::default() }, [0; 32]);
+        let mementos = self.mementos.get(&device).cloned().unwrap_or_default();
+        let (options, mut seed) =
+            (Options { is_read_only, mementos, wire: old.cx.wire, ..Options::default() }, [0; 32]);
         old.cx.rng.fill_bytes(&mut seed);
         let now = Now { wall: old.cx.wall, steady: self.now };
         self.devices.insert(device, Replica::open(old.enrolment, old.cx.disk, options, seed, now).unwrap());
@@ -236,8 +244,9 @@ impl Testbed {
         self.restart(device, false);
     }
 
-    /// Restarts it on an empty disk.
+    /// Restarts it on an empty disk, with nothing left outside it either.
     pub fn wipe(&mut self, device: usize) {
+        self.mementos.remove(&device);
         self.devices[device].cx.disk = Box::new(MemoryDisk::new(1 << 30));
         self.restart(device, false);
         self.wait(Millis::minutes(1));
@@ -387,6 +396,17 @@ impl Testbed {
     pub fn meet(&mut self, dialler: usize, other: usize) {
         self.meet_until(dialler, other, |_| false);
     }
+}
+
+pub(crate) fn copy_of(disk: &dyn Disk) -> Box<MemoryDisk> {
+    let mut copy = Box::new(MemoryDisk::new(disk.capacity()));
+    for table in Table::ALL {
+        disk.scan(table, &[], &mut |key, row| {
+            copy.put(table, key, row);
+            true
+        });
+    }
+    copy
 }
 
 /// Text that is the same for the same seed, and hardly compresses.

@@ -1,10 +1,14 @@
 //! Erasures: only a ruling hides a record, an undo shows it again, and only a confirmation from another camp destroys it.
 //!
+//! Rulings are judged by their outcomes: one that was refused allows nothing. Where every commit is seen, a text may be
+//! destroyed only once a witness has made its erasure final, and [`Judge::check_witness`] says who may be one.
+//!
 //! A tombstone counts as its write's body for every other clause, so an erased write's custody is judged like any other's.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{DeviceId, RecordId};
+use floodline_fleet::Role;
 
 use super::Judge;
 use crate::history::{Decision, Fate, Part, Piece, TOMBSTONE, View, What};
@@ -12,12 +16,19 @@ use crate::{Clause, Verdict};
 
 #[derive(Default)]
 pub struct Erasures {
-    /// What shelters have been asked to decide, whether or not they answered.
-    asked: BTreeSet<(RecordId, Decision, DeviceId)>,
+    /// How many requests for each decision a shelter has yet to answer. It may have taken any of them.
+    unanswered: BTreeMap<(RecordId, Decision, DeviceId), usize>,
+    /// The decisions that shelters have taken, each with its erasure.
+    taken: BTreeSet<(RecordId, Decision, DeviceId, u64)>,
+    /// The records of each erasure that any device has named.
+    records: BTreeMap<u64, BTreeSet<RecordId>>,
+    /// The devices that have ever stored each erasure's undo, and whether their present disks have it.
+    undos: BTreeMap<(u64, DeviceId), bool>,
+    /// The devices that have made each erasure final.
+    witnesses: BTreeSet<(u64, DeviceId)>,
+    destroyed_devices: BTreeSet<DeviceId>,
     /// What each device has said is erased since it last lost its disk, and whether it called that final.
     told: BTreeMap<(DeviceId, RecordId), bool>,
-    /// How often shelters have been asked to erase each record. It has no more erasures than that.
-    orders: BTreeMap<RecordId, usize>,
     /// The erasures of each record that a device has called undone since it last lost its disk.
     undone: BTreeMap<(DeviceId, RecordId), BTreeSet<u64>>,
     /// How many copies of each row a disk has.
@@ -31,8 +42,28 @@ pub struct Erasures {
 }
 
 impl Erasures {
-    fn deciders(&self, record: RecordId, decision: Decision) -> impl Iterator<Item = DeviceId> {
-        self.asked.range((record, decision, DeviceId(0))..=(record, decision, DeviceId(u32::MAX))).map(|it| it.2)
+    /// Each shelter that has taken that decision or may have, with the erasure if it has answered.
+    fn decisions(&self, record: RecordId, decision: Decision) -> impl Iterator<Item = (DeviceId, Option<u64>)> {
+        let (first, last) = (DeviceId(0), DeviceId(u32::MAX));
+        let taken = self.taken.range((record, decision, first, 0)..=(record, decision, last, u64::MAX));
+        let unanswered = self.unanswered.range((record, decision, first)..=(record, decision, last));
+        let unanswered = unanswered.flat_map(|(&(.., device), &count)| std::iter::repeat_n((device, None), count));
+        taken.map(|&(.., device, erasure)| (device, Some(erasure))).chain(unanswered)
+    }
+
+    fn may_be_undone(&self, record: RecordId) -> bool {
+        self.decisions(record, Decision::Undo).next().is_some()
+    }
+
+    /// The shelters that have confirmed this erasure, or may have.
+    fn confirmers(&self, erasure: u64) -> BTreeSet<DeviceId> {
+        let records = self.records.get(&erasure).into_iter().flatten();
+        let confirmations = records.flat_map(|&record| self.decisions(record, Decision::Confirm));
+        confirmations.filter(|(_, of)| of.is_none_or(|of| of == erasure)).map(|(device, _)| device).collect()
+    }
+
+    fn is_witnessed(&self, record: RecordId) -> bool {
+        self.witnesses.iter().any(|(erasure, _)| self.records.get(erasure).is_some_and(|it| it.contains(&record)))
     }
 
     pub fn is_called_erased(&self, devices: &[DeviceId], record: RecordId) -> bool {
@@ -44,7 +75,8 @@ impl Judge<'_> {
     /// Whether the record can have an erasure that the device has not called undone, or one that outran its undo.
     pub(super) fn may_hide(&self, device: DeviceId, record: RecordId) -> bool {
         let undone = || self.erasures.undone.get(&(device, record)).map_or(0, BTreeSet::len);
-        self.erasures.orders.get(&record).is_some_and(|&orders| orders > undone() || self.may_be_destroyed(record))
+        let orders = self.erasures.decisions(record, Decision::Order).count();
+        orders > 0 && (orders > undone() || self.may_be_destroyed(record))
     }
 
     fn check_called_erased(
@@ -66,9 +98,35 @@ impl Judge<'_> {
 
     fn may_be_destroyed(&self, record: RecordId) -> bool {
         let camp = |device| &self.history.device(device).camp;
-        let has_another_camps_order =
-            |confirmer| self.erasures.deciders(record, Decision::Order).any(|it| camp(it) != camp(confirmer));
-        self.erasures.deciders(record, Decision::Confirm).any(has_another_camps_order)
+        let has_another_camps_order = |(confirmer, confirmed): (DeviceId, Option<u64>)| {
+            self.erasures.decisions(record, Decision::Order).any(|(orderer, ordered)| {
+                camp(orderer) != camp(confirmer) && ordered.zip(confirmed).is_none_or(|(one, other)| one == other)
+            })
+        };
+        self.erasures.decisions(record, Decision::Confirm).any(has_another_camps_order)
+            && (!self.history.every_commit || self.erasures.is_witnessed(record))
+    }
+
+    /// A witness is no handheld, is not the confirmer, and does not have the undo. If an earlier disk of its own had the
+    /// undo, that must have yet to reach some other device which could be the witness.
+    fn check_witness(&self, device: DeviceId, erasure: u64, verdict: &mut Verdict) {
+        let (Erasures { undos, destroyed_devices, .. }, confirmers) =
+            (&self.erasures, self.erasures.confirmers(erasure));
+        let could_witness = |device: DeviceId| {
+            self.history.device(device).role != Role::Handheld
+                && confirmers.iter().any(|&confirmer| confirmer != device)
+                && undos.get(&(erasure, device)) != Some(&true)
+        };
+        let mut others = self.history.device_ids().filter(|it| *it != device && !destroyed_devices.contains(it));
+        let has_had_the_undo = undos.contains_key(&(erasure, device));
+        verdict.expect(
+            Clause::Destroyed,
+            could_witness(device) && (!has_had_the_undo || others.any(could_witness)),
+            || {
+                let why = if has_had_the_undo { "its undo had reached it" } else { "it is not entitled to" };
+                vec![self.line(self.now, device, format!("makes erasure {erasure:016x} final, though {why}"))]
+            },
+        );
     }
 
     fn record_of(&self, piece: &Piece) -> Option<RecordId> {
@@ -80,10 +138,9 @@ impl Judge<'_> {
     }
 
     fn check_not_erased<'v>(&self, device: DeviceId, views: impl IntoIterator<Item = &'v View>, verdict: &mut Verdict) {
-        for record in
-            views.into_iter().map(|view| view.record).filter(|record| self.erasures.orders.contains_key(record))
-        {
-            let may_be_undone = || self.erasures.deciders(record, Decision::Undo).next().is_some();
+        let is_ordered = |&record: &RecordId| self.erasures.decisions(record, Decision::Order).next().is_some();
+        for record in views.into_iter().map(|view| view.record).filter(is_ordered) {
+            let may_be_undone = || self.erasures.may_be_undone(record);
             let holds = self.erasures.told.get(&(device, record)).is_none_or(|&is_final| !is_final && may_be_undone());
             verdict.expect(Clause::Hidden, holds, || {
                 vec![self.line(self.now, device, format!("shows {record}, which it has called erased"))]
@@ -94,12 +151,25 @@ impl Judge<'_> {
     pub(super) fn consider_for_erasures(&mut self, device: DeviceId, what: &What, verdict: &mut Verdict) {
         match what {
             &What::AskedToDecide(record, decision) => {
-                self.erasures.asked.insert((record, decision, device));
-                if decision == Decision::Order {
-                    *self.erasures.orders.entry(record).or_default() += 1;
+                *self.erasures.unanswered.entry((record, decision, device)).or_default() += 1;
+            }
+            &What::Decided(record, decision, erasure) => {
+                let unanswered = self.erasures.unanswered.entry((record, decision, device)).or_default();
+                *unanswered = unanswered.saturating_sub(1);
+                if let Some(erasure) = erasure {
+                    self.erasures.taken.insert((record, decision, device, erasure));
+                    self.erasures.records.entry(erasure).or_default().insert(record);
                 }
             }
+            &What::StoredUndo(erasure) => _ = self.erasures.undos.insert((erasure, device), true),
+            // Peers give a device that has lost its disk its own notices back.
+            &What::Witnessed(erasure) if self.erasures.witnesses.insert((erasure, device)) => {
+                self.check_witness(device, erasure, verdict)
+            }
             &What::CalledErased { record, is_final, erasure } => {
+                if let Some(erasure) = erasure {
+                    self.erasures.records.entry(erasure).or_default().insert(record);
+                }
                 self.check_called_erased(device, record, is_final, erasure, verdict);
                 let Erasures { told, listed_in_the_end, hidden_in_the_end, .. } = &mut self.erasures;
                 *told.entry((device, record)).or_default() |= is_final;
@@ -107,12 +177,12 @@ impl Judge<'_> {
                 in_the_end.extend(self.closing.is_some().then_some((device, record)));
             }
             &What::CalledUndone(record, erasure) => {
-                let was_asked = self.erasures.deciders(record, Decision::Undo).next().is_some();
+                let was_asked = self.erasures.may_be_undone(record);
                 verdict.expect(Clause::Hidden, was_asked, || {
                     vec![self.line(
                         self.now,
                         device,
-                        format!("calls an erasure of {record} undone, which nobody asked for"),
+                        format!("calls an erasure of {record} undone, which no shelter has ruled"),
                     )]
                 });
                 self.erasures.undone.entry((device, record)).or_default().insert(erasure);
@@ -121,7 +191,10 @@ impl Judge<'_> {
             What::Read { view, .. } => self.check_not_erased(device, view.as_deref(), verdict),
             What::Searched(search) => self.check_not_erased(device, &search.views, verdict),
             What::Listed(views) => self.check_not_erased(device, views, verdict),
-            What::Befell(Fate::DiskLost | Fate::Salvaged | Fate::Destroyed) => {
+            What::Befell(fate @ (Fate::DiskLost | Fate::Salvaged | Fate::Destroyed)) => {
+                self.erasures.destroyed_devices.extend((*fate == Fate::Destroyed).then_some(device));
+                let undos = self.erasures.undos.iter_mut().filter(|((_, holder), _)| *holder == device);
+                undos.for_each(|(_, is_on_its_disk)| *is_on_its_disk = false);
                 self.erasures.told.retain(|&(holder, _), _| holder != device);
                 self.erasures.undone.retain(|&(holder, _), _| holder != device);
                 self.erasures.rows.retain(|&(holder, _), _| holder != device);
@@ -139,7 +212,7 @@ impl Judge<'_> {
                 vec![self.line(
                     self.now,
                     device,
-                    format!("has destroyed the text of {} with no confirmation", piece.id),
+                    format!("has destroyed the text of {} with no final erasure", piece.id),
                 )]
             });
         }

@@ -214,6 +214,7 @@ impl<'h> Judge<'h> {
             What::Closing => self.closing = Some(self.begin_closing()),
             What::NewSession | What::Unanswered(_) | What::Census => {}
             What::AskedToDecide(..) | What::CalledErased { .. } | What::CalledUndone(..) | What::ListedErasures(_) => {}
+            What::Decided(..) | What::StoredUndo(_) | What::Witnessed(_) => {}
         }
     }
 

@@ -68,6 +68,9 @@ impl Recorder {
         {
             self.note(at, device, What::Fetched(record));
         }
+        if let Request::Erasure(ruling) = &asked.request {
+            self.decided(at, device, ruling, response);
+        }
         let what = match &response.result {
             Ok(reply) => self.reply(&asked, reply),
             Err(Refusal::Full) => Some(What::RefusedAsFull(match &asked.request {

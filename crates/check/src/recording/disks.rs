@@ -65,8 +65,9 @@ impl Recorder {
         bytes: u64,
     ) {
         self.every_commit.store(true, Ordering::Relaxed);
-        let (mut changes, mut carried) = (Vec::new(), CarriedChanges::new());
+        let (mut changes, mut carried, mut steps) = (Vec::new(), CarriedChanges::new(), Vec::new());
         for (table, key, value) in rows {
+            steps.extend(value.and_then(|_| audit::erasure_step(table, key)));
             if audit::HOLDING.contains(&table) {
                 changes.push((key_of(table, key), value.and_then(|value| self.held_row(at, device, table, value))));
             } else if let Some(kind) = CopyKind::of_row(table, key) {
@@ -74,6 +75,7 @@ impl Recorder {
                 carried.entry(kind).or_default().insert(key_of(table, key), row);
             }
         }
+        self.stored_steps(at, device, &steps);
         self.changed(at, device, changes, bytes);
         self.carried_changed(at, device, carried);
     }
@@ -94,6 +96,14 @@ impl Recorder {
                 }
                 true
             });
+        }
+        if !lock(&self.erasures).is_empty() {
+            let mut undos = Vec::new();
+            disk.scan(Table::Notices, &[], &mut |key, _| {
+                undos.extend(audit::erasure_step(Table::Notices, key).filter(|it| it.1 == audit::Step::Undone));
+                true
+            });
+            self.stored_steps(at, device, &undos);
         }
         self.changed(at, device, changes, bytes);
         self.carried_changed(at, device, carried);

@@ -95,6 +95,12 @@ impl Topic {
             || matches!(self, Self::Extension(topic) if topic.is_ruling())
     }
 
+    /// An undo takes the place of a confirmation, so that no loss of the undo alone can make the erasure final.
+    pub fn is_an_undone_confirmation(self, membership: &Membership) -> bool {
+        let Self::Erasure(id, Step::Confirmed) = self else { return false };
+        membership.erasures.get(id).is_some_and(|case| case.undo().is_some())
+    }
+
     /// Whether repairs and restores must keep it. Its author works the others out afresh.
     pub fn is_durable(self) -> bool {
         self.is_about_the_membership() || self == Self::Positions
@@ -513,6 +519,17 @@ impl GossipState {
                 Content::Holdings(_) | Content::Anchor(_) | Content::Found | Content::Positions(_) | Content::Retracted,
                 _,
             ) => false,
+        }
+    }
+
+    /// Deletes the confirmations of an erasure, if it has been undone.
+    pub fn drop_undone_confirmations(&mut self, disk: &mut dyn Disk, membership: &Membership, id: ErasureId) {
+        let topic = Topic::Erasure(id, Step::Confirmed);
+        if topic.is_an_undone_confirmation(membership) {
+            for pin in Vec::from_iter(self.on(topic).map(|notice| notice.pin)) {
+                self.notices.remove(&pin);
+                disk.delete(Table::Notices, &encode(&pin));
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 
-use super::world::{World, tell};
+use super::world::{Harm, World, tell};
 
 /// Takes some of the world's erasable people a step further. It comes before a burst, so that the burst's faults and cuts
 /// land while the rulings and the tombstones are spreading.
@@ -30,5 +30,39 @@ pub(super) fn advance(world: &mut World, camp: &str) {
                 (0..3).for_each(|_| tell!(world, "confirm {} e{person}", shelter(world)));
             }
         }
+    }
+}
+
+/// A new person's erasure is both undone and confirmed, and the confirmation then meets a device that could misjudge it.
+pub(super) fn cross_an_undo(world: &mut World, camp: &str) {
+    let Some(confirmer) = world.device(|name, _| name.starts_with('s')) else { return };
+    let its_camp = world.devices.iter().find(|(name, _)| *name == confirmer).and_then(|(_, camp)| camp.clone());
+    let Some(orderer) = world.device(|name, at| name.starts_with('s') && at != its_camp.as_deref()) else { return };
+    let witness = world.device(|name, _| !name.starts_with('h') && name != confirmer).unwrap_or(orderer.clone());
+    let (writer, person, text) = (world.person(camp), format!("e{}", world.erasable), world.prose());
+    tell!(world, "create {writer} {person} person name=Erasable_{} status=missing text={text}", world.erasable);
+    world.erasable += 1;
+    tell!(world, "wait 5s\nround\nround\nerase {orderer} {person}\nround\nround\nwait 5h");
+    if world.harm < Harm::Passing || world.rng.gen_bool(0.3) {
+        // The drive has the confirmation from its first filling, and the undo from its second.
+        tell!(world, "confirm {confirmer} {person}\ndrive {confirmer}\nunerase {confirmer} {person}");
+        return tell!(world, "drive {confirmer} {witness}");
+    }
+    // The undo reaches all but the confirmer, which is switched off.
+    let undoer = world.device(|name, _| name.starts_with('s') && name != confirmer).unwrap_or(orderer);
+    tell!(world, "crash {confirmer} 30h\nwait 1m\nunerase {undoer} {person}\nround\nround\nwait 30h");
+    tell!(world, "confirm {confirmer} {person}");
+    if world.losses_left > 0 {
+        world.losses_left -= 1;
+        match world.pick(&["wipe", "wipe", "rollback", "rollback", "flip", "truncate"]) {
+            "rollback" => tell!(world, "rollback {witness} {}h", world.rng.gen_range(31..38)),
+            fault => tell!(world, "{fault} {witness} 1s"),
+        }
+    }
+    tell!(world, "wait 1m");
+    match world.rng.gen_range(0..4) {
+        0 => tell!(world, "drive {confirmer} {witness}"),
+        1 => tell!(world, "meet {witness} {confirmer} 30s {}B\nwait 1m", world.between(500.0, 20_000.0)),
+        _ => tell!(world, "pass {witness} {confirmer}"),
     }
 }

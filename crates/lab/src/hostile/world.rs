@@ -95,6 +95,11 @@ pub struct Draw {
     // texts are stored or checked. See journal/erasure.md.
     #[arg(long, conflicts_with = "crowded_radio")]
     pub erasures: bool,
+    /// Add erasures that are both undone and confirmed, and meet drives, wipes, older disks and repairs.
+    // It tests who may witness an erasure. It is off so that a seed keeps its world. Turn it on after a change to how
+    // notices travel or are stored. See journal/witnessing-an-erasure.md.
+    #[arg(long, conflicts_with = "crowded_radio")]
+    pub crossed_undos: bool,
     /// Upgrade some of the devices to the next wire version, at the start or on the way.
     // It tests that an upgrade splits no fleet. It is off because most fleets run one release. Turn it on after a change to
     // links or to any format. See journal/mixed-versions.md.
@@ -105,7 +110,7 @@ pub struct Draw {
 pub(super) struct World {
     pub rng: ChaCha8Rng,
     pub story: String,
-    harm: Harm,
+    pub harm: Harm,
     pub losses_left: u32,
     /// The most characters in a long value.
     prose: u32,
@@ -130,6 +135,7 @@ pub(super) struct World {
     /// Yet to be destroyed, whatever else happens.
     doomed: Vec<String>,
     has_erasures: bool,
+    has_crossed_undos: bool,
     /// How many people have been made for erasing.
     pub erasable: usize,
 }
@@ -188,6 +194,7 @@ pub fn world(seed: u64, draw: Draw) -> String {
         spared_truck: "t0".into(),
         doomed: Vec::new(),
         has_erasures: draw.erasures,
+        has_crossed_undos: draw.crossed_undos,
         erasable: 0,
     };
     if draw.harsh {
@@ -365,6 +372,9 @@ impl World {
         let mut camp = self.pick(&self.camps.clone());
         if self.has_erasures {
             super::erasures::advance(self, &camp);
+        }
+        if self.has_crossed_undos && self.rng.gen_bool(0.6) {
+            super::erasures::cross_an_undo(self, &camp);
         }
         if self.prose == LONG_PROSE && self.rng.gen_bool(0.15) {
             self.glut(&camp);

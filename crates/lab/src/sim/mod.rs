@@ -164,6 +164,7 @@ impl Device for Simulated {
             work.news += if let Action::News(updates) = &action { updates.len() } else { 0 };
             match action {
                 Action::Respond { ticket, response } => responses.extend(tickets.remove(&ticket).zip(Some(response))),
+                Action::Remember(memento, bytes) => drop(self.options.mementos.insert(memento, bytes)),
                 action => switchboard.act(action),
             }
         }
@@ -201,7 +202,11 @@ impl Device for Simulated {
         match tampering {
             Tampering::KeepImage(number) => drop(self.images.insert(number, self.disk.image())),
             Tampering::RestoreImage(number) => self.disk.restore(self.images.remove(&number).unwrap_or_default()),
-            Tampering::Wipe => self.disk.restore(Image::default()),
+            // A rollback puts back an older data folder, and a wipe takes the whole computer's disk.
+            Tampering::Wipe => {
+                self.disk.restore(Image::default());
+                self.options.mementos.clear();
+            }
             Tampering::FlipBit(pick) => self.disk.damage(pick, 1),
             Tampering::Truncate(pick) => self.disk.damage(pick, usize::MAX),
         }

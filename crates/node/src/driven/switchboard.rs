@@ -94,7 +94,7 @@ impl Switchboard {
         let output = match action {
             Action::Beacon(beacon) => Some(Output::Beacon(beacon)),
             Action::HubTag(hub_tag) => Some(Output::HubTag(hub_tag)),
-            Action::Headquarters(_) | Action::Erasures => None,
+            Action::Headquarters(_) | Action::Erasures | Action::Remember(..) => None,
             Action::Dial { link, address } => {
                 self.open(link, link);
                 Some(Output::Dial { link, address })

@@ -340,6 +340,7 @@ impl Surroundings for Field {
             }
             Action::Close(id) => self.close(id),
             Action::Respond { .. } | Action::Staged { .. } | Action::News(_) | Action::Erasures => {}
+            Action::Remember(..) => {}
             Action::Present { .. } | Action::Absent(_) => {}
         }
     }

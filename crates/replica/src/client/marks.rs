@@ -155,7 +155,7 @@ pub(crate) fn can_send_marks(log: &IndexedLog) -> bool {
 
 /// A person has decided that the marks which this device has are all that it will get.
 pub(super) fn accept_marks(cx: &mut Context, log: &mut IndexedLog) {
-    doubts::overrule(&mut *cx.disk, log);
+    doubts::overrule(cx, log);
     extensions::overrule(&mut *cx.disk, cx.wire);
     log.accept_marks(&mut *cx.disk);
 }

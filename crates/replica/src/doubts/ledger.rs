@@ -74,6 +74,10 @@ impl Ledger {
         self
     }
 
+    pub(super) fn updates(&self) -> &HighWaterMarks {
+        &self.updates
+    }
+
     pub(super) fn is_complete(&self) -> bool {
         self.is_complete
     }

@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | Damage that spared the [`Ledger`] | The log has every update that the ledger lists |
 //! | An older or empty disk, of which a peer has told the device | The log has every position that the peer remembers |
+//! | An older or empty disk, beside a [`Memento`] that lists more | The device has every update that the memento lists |
 //! | Part of a drive | The same drive has been taken in whole |
 //! | Any loss, unless a listed update is still missing | The log has caught up with every other surviving device |
 
@@ -22,11 +23,13 @@ use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
 pub(crate) use self::ledger::Ledger;
+use crate::context::Context;
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::sync::drives::BoxId;
-use crate::version::VersionVector;
+use crate::version::{HighWaterMarks, VersionVector};
+use crate::{Action, Memento, Mementos};
 
 /// Rows are kept in both tables, which seldom share a page. A repair empties the first.
 pub(crate) const COPIES: [Table; 2] = [Table::State, Table::Retries];
@@ -34,6 +37,8 @@ pub(crate) const COPIES: [Table; 2] = [Table::State, Table::Retries];
 const DOUBT: &[u8] = b"may lack marks ";
 /// In `Table::Retries`: the positions that an earlier disk of this device had.
 const FORGOTTEN: &[u8] = b"marks forgotten";
+/// In `Table::Retries`: the updates of a memento that this disk did not have.
+const REMEMBERED: &[u8] = b"marks remembered";
 /// In `Table::State`: the devices that the log has caught up with since the last loss.
 const WITNESSES: &[u8] = b"marks witnesses";
 
@@ -62,6 +67,49 @@ fn lacks_what_it_forgot(disk: &dyn Disk, log: &Log) -> bool {
     disk.load(Table::Retries, FORGOTTEN).is_some_and(|had| !log.had(&had).covers(&had))
 }
 
+/// Whether neither the log nor the ledger, which also lists held-back marks, has one of these updates.
+fn lacks_any(disk: &dyn Disk, log: &Log, updates: &HighWaterMarks) -> bool {
+    let mut unlogged = updates.lasts().filter(|&id| !log.heads().has(id)).peekable();
+    unlogged.peek().is_some() && {
+        let ledger = Ledger::load(disk).unwrap_or_default();
+        unlogged.any(|id| !ledger.updates().has(id))
+    }
+}
+
+fn lacks_what_is_remembered(disk: &dyn Disk, log: &Log) -> bool {
+    disk.load(Table::Retries, REMEMBERED).is_some_and(|updates| lacks_any(disk, log, &updates))
+}
+
+fn memento(disk: &dyn Disk) -> HighWaterMarks {
+    let mut updates: HighWaterMarks = disk.load(Table::Retries, REMEMBERED).unwrap_or_default();
+    updates.merge(Ledger::load(disk).unwrap_or_default().updates());
+    updates
+}
+
+/// The ledger has changed, so the host must remember that too.
+pub(crate) fn renew_memento(cx: &mut Context) {
+    cx.actions.push(Action::Remember(Memento::Marks, encode(&memento(&*cx.disk))));
+}
+
+/// At a start, finds out whether this disk is older than what its host remembers.
+pub(crate) fn compare_memento(cx: &mut Context, log: &Log, mementos: &Mementos) {
+    let remembered: HighWaterMarks = mementos.get(&Memento::Marks).and_then(|it| decode(it)).unwrap_or_default();
+    if lacks_any(&*cx.disk, log, &remembered) {
+        tracing::warn!("this data folder is older than one that has run here, and lacks some of its marks");
+        let mut all = memento(&*cx.disk);
+        all.merge(&remembered);
+        cx.disk.save(Table::Retries, REMEMBERED, &all);
+    }
+    if !remembered.covers(&memento(&*cx.disk)) {
+        renew_memento(cx);
+    }
+}
+
+/// Whether a drive is being taken in, or some of one has been left out.
+pub(crate) fn lacks_part_of_a_drive(disk: &dyn Disk) -> bool {
+    is_raised(disk, Doubt::Restoring) || is_raised(disk, Doubt::PartOfADrive)
+}
+
 /// The devices that could have a mark which this one lacks.
 pub(crate) fn others(membership: &Membership, me: DeviceId) -> impl Iterator<Item = DeviceId> {
     membership.certificates().map(|it| it.claims.device).filter(move |&it| it != me && !membership.is_lost(it))
@@ -70,7 +118,8 @@ pub(crate) fn others(membership: &Membership, me: DeviceId) -> impl Iterator<Ite
 /// One reason why this disk may have lost a mark, if there is any.
 pub(crate) fn current(disk: &dyn Disk, log: &Log) -> Option<Doubt> {
     let noted = rows(disk, DOUBT).first().and_then(|row| decode(&row[DOUBT.len()..]));
-    noted.or_else(|| lacks_what_it_forgot(disk, log).then_some(Doubt::Repaired))
+    noted
+        .or_else(|| (lacks_what_it_forgot(disk, log) || lacks_what_is_remembered(disk, log)).then_some(Doubt::Repaired))
 }
 
 /// A repair has left out some rows. [`Ledger::salvage`] must have seen the disk first. A vehicle never vouches for its marks.
@@ -123,6 +172,9 @@ pub(crate) fn note_caught_up(
     peer: DeviceId,
     is_rolled_back: bool,
 ) {
+    if !lacks_what_is_remembered(disk, log) {
+        remove(disk, REMEMBERED);
+    }
     if !lacks_what_it_forgot(disk, log) {
         remove(disk, FORGOTTEN);
         if !is_raised(disk, Doubt::Repaired) && !is_raised(disk, Doubt::PartOfADrive) {
@@ -147,9 +199,11 @@ pub(crate) fn note_caught_up(
 }
 
 /// A person has decided that the marks which this device has are all that it will get.
-pub(crate) fn overrule(disk: &mut dyn Disk, log: &Log) {
-    [DOUBT, FORGOTTEN, WITNESSES].into_iter().for_each(|prefix| remove(disk, prefix));
+pub(crate) fn overrule(cx: &mut Context, log: &Log) {
+    let disk = &mut *cx.disk;
+    [DOUBT, FORGOTTEN, REMEMBERED, WITNESSES].into_iter().for_each(|prefix| remove(disk, prefix));
     if let Some(ledger) = Ledger::load(disk) {
         ledger.limited_to(log).mark_complete(disk);
     }
+    renew_memento(cx);
 }

@@ -1,7 +1,7 @@
 //! Plants marker strings, erases their person, and looks for them in every row of every device.
 
 use floodline_api::{Create, EntryId, Kind, Reading, Reply, Request, Search, Stage};
-use floodline_disk::{Disk, MemoryDisk, Table};
+use floodline_disk::{Disk, Table};
 use floodline_fleet::Role::{Shelter, Truck};
 use floodline_record::{Body, RecordId, inflate};
 use serde_json::{Value, json};
@@ -12,8 +12,9 @@ use crate::inventory::CopyKind;
 use crate::link::fault::Fault;
 use crate::member::Outbox;
 use crate::storage::rows::{decode, encode};
-use crate::testbed::{Testbed, noise};
-use crate::{Millis, Source};
+use crate::sync::drives::segment_in;
+use crate::testbed::{Testbed, copy_of, noise};
+use crate::{Consignment, Millis, Source};
 
 const NAME: &str = "Zubeida Quillfeather";
 const TEXT: &str = "Xylophagous";
@@ -51,17 +52,6 @@ fn assert_destroyed(bed: &Testbed) {
     assert_eq!(places(bed, TEXT), []);
     let is_signed = |&(_, table): &(usize, Table)| CopyKind::ALL.iter().any(|kind| kind.table() == table);
     assert_eq!(Vec::from_iter(places(bed, "Quillfeather").into_iter().filter(|it| !is_signed(it))), []);
-}
-
-fn copy_of(disk: &dyn Disk) -> Box<MemoryDisk> {
-    let mut copy = Box::new(MemoryDisk::new(disk.capacity()));
-    for table in Table::ALL {
-        disk.scan(table, &[], &mut |key, row| {
-            copy.put(table, key, row);
-            true
-        });
-    }
-    copy
 }
 
 struct Case {
@@ -182,6 +172,50 @@ fn a_device_that_is_killed_at_any_step_of_the_sweep_finishes_it() {
         bed.wait(Millis::seconds(1));
         assert!(places(&bed, TEXT).iter().all(|&(device, _)| device != NORTH), "after {steps} steps");
     }
+}
+
+#[test]
+fn a_kill_just_after_a_late_edits_summary_forgets_nothing_about_its_text() {
+    for has_south_heard in [false, true] {
+        let mut bed = valley();
+        let [ana, bo] = [NAME, "Bo Chen"].map(|name| bed.create(NORTH, json!({"name": name})));
+        bed.tour();
+        let id = bed.erase(NORTH, &[ana.into()]);
+        bed.confirm_with_key(NORTH, id, 255).unwrap();
+        bed.edit(SOUTH, ana, json!({"set": {"text": text(TEXT, 1)}}));
+        bed.edit(SOUTH, bo, json!({"set": {"text": text("Kept", 2)}}));
+        if has_south_heard {
+            let drive = bed.fill_drive(NORTH);
+            bed.take_drive(SOUTH, &drive, Source::Trusted);
+        }
+        let drive = bed.fill_drive(SOUTH);
+        let is_a_segment = |piece: &&_| segment_in(&bed.devices[NORTH].membership, piece).is_some();
+        let freight = drive.iter().filter(is_a_segment).cloned().collect();
+        let summaries = Consignment { freight, source: Source::Trusted, after_segments: false, last_box: [1; 16] };
+        bed.devices[NORTH].unload(&summaries);
+        bed.devices[NORTH].poll().unwrap();
+        bed.devices[NORTH].cx.disk = copy_of(&*bed.devices[NORTH].cx.disk);
+        bed.restart(NORTH, false);
+
+        assert_eq!(bed.take_drive(NORTH, &drive, Source::Trusted).refused, 0);
+        assert_eq!(bed.read(NORTH, bo).unwrap().value("text"), Some(&text("Kept", 2)));
+        assert!(places(&bed, TEXT).iter().all(|&(device, _)| device != NORTH));
+    }
+}
+
+#[test]
+fn a_repair_that_loses_the_notices_still_hides_what_was_destroyed() {
+    let mut bed = valley();
+    let case = case(&mut bed);
+    bed.tour();
+    erase_everywhere(&mut bed, &case);
+    bed.repair(NORTH, |table, key| table == Table::Notices || (table == Table::State && key != b"condemned"));
+    bed.wait(Millis::minutes(1));
+    bed.try_to_ask(NORTH, Request::CarryOn).ok();
+    assert!(bed.is_erased(NORTH, case.entries[0].record));
+    assert_eq!(Vec::from_iter(bed.read(NORTH, case.roster).unwrap().erased.into_keys()), ["guest/1"]);
+    assert_others_are_whole(&mut bed, NORTH, &case);
+    assert_destroyed(&bed);
 }
 
 #[test]

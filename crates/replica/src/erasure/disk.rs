@@ -93,11 +93,13 @@ pub(super) fn remains(condemned: &Condemned, table: Table, key: &[u8], row: &[u8
 pub(crate) struct ErasingDisk {
     disk: Box<dyn Disk>,
     condemned: SharedCondemned,
+    /// Its progress when it was last saved. A disk that takes no writes has none.
+    saved: Option<(usize, usize, bool)>,
 }
 
 impl ErasingDisk {
-    pub fn over(disk: Box<dyn Disk>, condemned: &SharedCondemned) -> Box<dyn Disk> {
-        Box::new(Self { disk, condemned: condemned.clone() })
+    pub fn over(disk: Box<dyn Disk>, condemned: &SharedCondemned, is_read_only: bool) -> Box<dyn Disk> {
+        Box::new(Self { disk, condemned: condemned.clone(), saved: (!is_read_only).then(|| condemned.progress()) })
     }
 }
 
@@ -128,7 +130,12 @@ impl Disk for ErasingDisk {
         self.disk.delete(table, key);
     }
 
+    /// What is condemned is derived from notices and summaries, so it is saved in the same commit as they are.
     fn commit(&mut self) -> Result<(), DiskError> {
+        let progress = self.condemned.progress();
+        if self.saved.as_mut().is_some_and(|saved| std::mem::replace(saved, progress) != progress) {
+            self.condemned.get().save(&mut *self.disk);
+        }
         self.disk.commit()
     }
 

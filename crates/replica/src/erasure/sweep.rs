@@ -72,8 +72,7 @@ impl Sweep {
         parts.cx.timers.set(Timer::Fold, parts.cx.now + Millis(1));
         if (entries, edits) == self.swept {
             self.is_wiping = false;
-            self.condemned.note_destroyed();
-            return self.condemned.get().clone().save(&mut *parts.cx.disk);
+            return self.condemned.note_destroyed();
         }
         let has_new_entries = entries != self.swept.0;
         if has_new_entries && !self.read_some(&*parts.cx.disk, parts.log, entries) {
@@ -83,7 +82,6 @@ impl Sweep {
         let condemned = self.condemned.get().clone();
         (self.swept, self.is_wiping) = ((entries, edits), true);
         if has_new_entries {
-            condemned.save(&mut *parts.cx.disk);
             parts.log.destroy(parts.cx, &condemned, &self.search_ahead);
         }
         destroy_copies(parts, &condemned);

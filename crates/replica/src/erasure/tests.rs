@@ -62,7 +62,7 @@ impl Testbed {
 }
 
 /// North has ordered the erasure of a sighting, and every shelter has heard.
-fn ordered() -> (Testbed, RecordId, ErasureId) {
+pub(super) fn ordered() -> (Testbed, RecordId, ErasureId) {
     let mut bed = valley();
     let ana = bed.create(NORTH, json!({"name": "Ana Ruiz"}));
     let id = bed.erase(NORTH, &[ana.into()]);

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 pub(crate) use floodline_custody::notices as state;
 use floodline_fleet::{Certificate, Role};
+use floodline_membership::erasures::Step;
 use rand_chacha::rand_core::RngCore;
 use serde::Serialize;
 
@@ -19,6 +20,7 @@ use crate::custody::holdings::Holdings;
 use crate::custody::volumes;
 use crate::custody::volumes::Volume;
 use crate::districts::Addressed;
+use crate::erasure::Knowledge;
 use crate::gossip::state::{Content, GossipState, MAP, Notice, NoticeKey, Topic, Versions};
 use crate::hub::asking_writers;
 use crate::link::fault::Fault;
@@ -40,6 +42,9 @@ impl Replica {
     /// Pins a notice of this device's, unless the last one says the same.
     pub(crate) fn publish(&mut self, topic: Topic, content: &impl Serialize) {
         let pin = (topic, self.me.device);
+        if let Topic::Erasure(id, Step::Ordered) = topic {
+            self.witness.note_order(id);
+        }
         let addressed = Addressed(content, self.scoping.audiences(&self.districts, topic, self.cx.now));
         if !self.gossip.get(pin).is_some_and(|notice| notice.says(&addressed)) {
             self.publish_above(self.gossip.version(pin), topic, content);
@@ -143,7 +148,13 @@ impl Replica {
         if let Some(exchange) = self.exchanges.get_mut(&from) {
             exchange.has_new_asks |= exchange.bond == Bond::Thin && topic == Topic::Asks;
         }
+        if topic.is_an_undone_confirmation(&self.membership) {
+            return Ok(());
+        } else if let Topic::Erasure(id, Step::Confirmed) = topic {
+            self.witness.note_confirmation(id, from, &self.exchanges);
+        }
         if author == self.me.device && matches!(content, Content::Retracted) {
+            self.witness.note_loss(&mut *self.cx.disk, &self.membership);
             // It is from a disk that has since been lost too, and voids what this one has pledged at lower versions.
             self.pin(notice, content);
             self.publish_holdings();
@@ -228,6 +239,10 @@ impl Replica {
                     self.publish_above(version, Topic::Retracted(volume), &());
                 }
             }
+        }
+        // An anchor is not always saved.
+        if topic != Topic::Anchor {
+            self.witness.note_loss(&mut *self.cx.disk, &self.membership);
         }
     }
 
@@ -316,11 +331,15 @@ impl Replica {
             self.fetch_requests.review_soon(&mut self.cx);
             self.hub.replace_lost_keepers(&mut self.cx, &self.membership);
         }
-        if let Topic::Erasure(..) = pin.0 {
+        if let Topic::Erasure(id, step) = pin.0 {
+            if step == Step::Undone {
+                self.witness.remember_undos(&mut self.cx, [id]);
+            }
+            self.gossip.drop_undone_confirmations(&mut *self.cx.disk, &self.membership, id);
             self.cx.actions.push(crate::Action::Erasures);
         }
-        if let Topic::Erasure(..) | Topic::Ruling(Ruling::Annulled(_)) = pin.0 {
-            self.witness_erasures();
+        if let Topic::Erasure(_, Step::Confirmed) | Topic::Ruling(Ruling::Annulled(_)) = pin.0 {
+            self.witness.look_again();
         }
         if let Topic::Ruling(Ruling::Readmitted(..) | Ruling::Annulled(_)) = pin.0 {
             // A device that has been ignored until now may be in range.
@@ -344,12 +363,15 @@ impl Replica {
         }
     }
 
+    /// Call it after all the inputs of a poll, since any of them may have an undo.
     pub(crate) fn witness_erasures(&mut self) {
-        // A device that is catching up may have forgotten an undo.
-        if !self.is_read_only && !self.past.is_behind(self.log.vector()) {
-            for (id, dossier) in self.membership.confirmations_to_witness(self.me.device) {
-                self.publish(Topic::Erasure(id, floodline_membership::erasures::Step::Final), &dossier);
-            }
+        if !self.witness.has_news() || self.is_read_only || self.past.is_behind(self.log.vector()) {
+            return;
+        }
+        let Self { cx, membership, gossip, links, exchanges, witness, .. } = self;
+        for informed in witness.informed(Knowledge { cx, membership, gossip, links, exchanges }) {
+            let (topic, dossier) = informed.into_notice();
+            self.publish(topic, &dossier);
         }
     }
 
@@ -363,10 +385,15 @@ impl Replica {
             peer.membership_versions = Some(theirs);
             self.hub.relay.review_soon(&mut self.cx);
         }
-        // A peer that heard of a revocation before it heard that it no longer applies might hang up on this device.
-        let is_against = |pin: &NoticeKey| matches!(pin.0, Topic::Ruling(ruling) if ruling.against().is_some());
-        let (against, others): (Vec<_>, Vec<_>) = ours.into_keys().partition(is_against);
-        others.into_iter().chain(against).for_each(|pin| self.tell_of_membership(id, pin));
+        let mut pins = Vec::from_iter(ours.into_keys());
+        pins.sort_by_key(|&(topic, _)| match topic {
+            // A peer that heard of a revocation before it heard that it no longer applies might hang up on this device.
+            Topic::Ruling(ruling) if ruling.against().is_some() => 1,
+            // The peer passes a confirmation on at once, so it must first have every revocation that could stop it.
+            Topic::Erasure(_, Step::Confirmed) => 2,
+            _ => 0,
+        });
+        pins.into_iter().for_each(|pin| self.tell_of_membership(id, pin));
         if lacks_a_ruling && self.links.upstream == Some(id) {
             // Until now the hub has counted on a lost device, and may think that it has proved more than it has.
             self.await_again();

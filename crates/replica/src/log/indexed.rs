@@ -155,7 +155,7 @@ impl IndexedLog {
         self.index.merge(&mut *cx.disk, &self.log, &Vec::from_iter(&updates), cx.now);
         crate::extensions::note_updates(&mut *cx.disk, updates.iter().map(Arc::as_ref));
         if self.keeps_ledger {
-            self.note_marks(&mut *cx.disk, &updates);
+            self.note_marks(cx, &updates);
         }
         if !doubted.is_empty() {
             self.forget_records(cx, &doubted);
@@ -164,21 +164,23 @@ impl IndexedLog {
     }
 
     /// Lists in the ledger those of some updates that marks rest on. The index must have them already.
-    fn note_marks(&mut self, disk: &mut dyn Disk, updates: &[Arc<Update>]) {
+    fn note_marks(&mut self, cx: &mut Context, updates: &[Arc<Update>]) {
         // A handheld spends none of its room on a ledger until it has a mark.
         if !self.index.is_complete() && self.index.marks_bytes() == 0 {
             return;
         }
         if !std::mem::replace(&mut self.has_started_ledger, true) {
-            Ledger::start(disk, |disk| {
+            Ledger::start(&mut *cx.disk, |disk| {
                 let marked = BTreeSet::from_iter(self.index.marks().into_iter().map(|it| it.entry.record));
                 let fields = marked.into_iter().filter_map(|id| self.index.get(disk, id)).flat_map(|it| it.fields);
                 fields.flat_map(|(_, field)| field.values).map(|value| value.by).collect()
             });
         }
         // An index with no room for more marks is in doubt anyway, and its ledger must not grow either.
-        if !self.index.lacks_marks() {
-            Ledger::note(disk, updates.iter().filter(|it| self.index.bears_on_marks(it)).map(|it| it.id).collect());
+        let marks = Vec::from_iter(updates.iter().filter(|it| self.index.bears_on_marks(it)).map(|it| it.id));
+        if !self.index.lacks_marks() && !marks.is_empty() {
+            Ledger::note(&mut *cx.disk, marks);
+            doubts::renew_memento(cx);
         }
     }
 

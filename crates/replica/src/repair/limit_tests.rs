@@ -50,8 +50,18 @@ fn known_bug_a_wiped_laptop_waits_for_what_only_an_absent_vehicle_has() {
 }
 
 #[test]
+fn a_laptop_on_an_older_copy_of_its_folder_doubts_its_marks() {
+    assert_older_copy_doubts_its_marks(false);
+}
+
+#[test]
 #[should_panic(expected = "it vouches for its marks")]
 fn known_bug_a_laptop_on_an_older_copy_of_its_disk_doubts_its_marks() {
+    assert_older_copy_doubts_its_marks(true);
+}
+
+/// An image of the whole disk puts back the mementos too.
+fn assert_older_copy_doubts_its_marks(is_whole_disk: bool) {
     let mut bed = Testbed::new(&[Shelter]);
     let ana = bed.create(LAPTOP, json!({ "name": "Ana Ruiz" }));
     let mut older = MemoryDisk::new(1 << 30);
@@ -63,9 +73,39 @@ fn known_bug_a_laptop_on_an_older_copy_of_its_disk_doubts_its_marks() {
     }
     bed.edit(LAPTOP, ana, json!({ "set": { "withheld": true } }));
     bed.devices[LAPTOP].cx.disk = Box::new(older);
+    if is_whole_disk {
+        bed.mementos.clear();
+    }
     bed.restart(LAPTOP, false);
     bed.wait(Millis::minutes(1));
     assert!(doubt_about_marks(&mut bed.devices[LAPTOP]).is_some(), "it vouches for its marks");
+}
+
+#[test]
+fn the_doubt_of_an_older_disk_outlasts_restarts_and_ends_with_the_mark_or_a_persons_word() {
+    for is_overruled in [false, true] {
+        let mut bed = Testbed::new(&[Shelter, Shelter, Shelter]);
+        let ana = bed.create(LAPTOP, json!({ "name": "Ana Ruiz" }));
+        [ABSENT, BEHIND].into_iter().for_each(|device| bed.meet(LAPTOP, device));
+        let older = crate::testbed::copy_of(&*bed.devices[LAPTOP].cx.disk);
+        bed.edit(ABSENT, ana, json!({ "set": { "withheld": true } }));
+        bed.meet(LAPTOP, ABSENT);
+        let doubts_after_a_restart = |bed: &mut Testbed| {
+            bed.restart(LAPTOP, false);
+            bed.wait(Millis::minutes(6));
+            doubt_about_marks(&mut bed.devices[LAPTOP]).is_some()
+        };
+        assert!(!doubts_after_a_restart(&mut bed));
+        bed.devices[LAPTOP].cx.disk = older;
+        assert!(doubts_after_a_restart(&mut bed));
+        bed.meet(LAPTOP, BEHIND);
+        assert!(doubts_after_a_restart(&mut bed));
+        match is_overruled {
+            true => drop(bed.ask(LAPTOP, Request::AcceptMarks)),
+            false => bed.meet(LAPTOP, ABSENT),
+        }
+        assert!(!doubts_after_a_restart(&mut bed));
+    }
 }
 
 /// Whether a shelter that lacks the laptop's edit shows the laptop's next write. An absent shelter has the edit.

@@ -32,6 +32,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Damage, Disk, DiskError, KEYLESS, Table};
 use floodline_fleet::{Claims, Enrolment, Role};
+use floodline_membership::condemned::Condemned;
 use floodline_record::{DeviceId, Record, RecordId, UpdateId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -47,6 +48,7 @@ use crate::context::Context;
 use crate::custody::Standing;
 use crate::custody::holdings::{BodyRange, Holdings};
 use crate::doubts::{self, Ledger};
+use crate::erasure::Witness;
 use crate::gossip::state::{GossipState, Notice};
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
@@ -128,6 +130,10 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
         && (!has_lost(&[Table::Outbox]) || (!has_lost(&LOG) && Outbox::has_all_beyond(disk, &cache.cut.heads)))
         && (!has_lost_log || me.role == Role::Handheld);
 
+    if has_lost(&[Table::Notices, Table::Retries]) || damage.may_leave_old_rows {
+        Witness::salvage(disk);
+    }
+    let condemned = Condemned::load(disk);
     if !keeps_view {
         let evidence = Evidence::gather(disk, me, damage, &damaged);
         RepairWait::begin(disk, me.device, evidence);
@@ -151,6 +157,7 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
     } else if has_lost(&[Table::Notices]) {
         GossipState::salvage(disk);
     }
+    condemned.salvage(disk);
     crate::extensions::salvage(disk);
     disk.clear(Table::State, KEYLESS);
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{PublicKey, Role};
+use floodline_membership::erasures::Step;
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
@@ -154,7 +155,7 @@ pub struct Consignment {
     pub freight: Vec<Freight>,
     pub source: Source,
     /// Whether the drive's segments have all been tried. Until then, a write that one of them may have counts as early,
-    /// so that it is not placed a second time.
+    /// so that it is not placed a second time. So does the confirmation of an erasure, which a later box may undo.
     pub after_segments: bool,
     /// Boxes are never changed or removed, so a drive that has this one has all that this drive has now.
     pub last_box: BoxId,
@@ -367,6 +368,12 @@ impl Replica {
                 Some(piece) if source == Source::Unknown && is_from_revoked(&self.log, &self.membership, &piece) => {
                     Err(Fault::Revoked)
                 }
+                // Any box may have its undo, and a peer that was passed the confirmation meanwhile would make it final.
+                Some(Piece::Notice(notice))
+                    if matches!(notice.pin.0, Topic::Erasure(_, Step::Confirmed)) && !consignment.after_segments =>
+                {
+                    Ok(Outcome::Early)
+                }
                 Some(Piece::Notice(notice)) => self.unload_notice(notice),
                 Some(Piece::Segment(span, bytes)) => self.unload_segment(span, &bytes, source),
                 Some(Piece::Bundle(body_range, bytes) | Piece::OrphanBundle(body_range, bytes)) => {
@@ -428,6 +435,9 @@ impl Replica {
     /// All of a drive has been tried. `whole` has its boxes, unless some of it was left out for any reason.
     pub fn finish_unloading(&mut self, whole: Option<&[BoxId]>) {
         doubts::note_drive_ended(&mut *self.cx.disk, whole);
+        if whole.is_some() {
+            self.witness.note_whole_drive(&self.exchanges);
+        }
         restored_writes::forget_lasting(&mut *self.cx.disk, &self.gossip, &self.membership);
         // The drive may have brought inquiries, and is the only way back to their askers.
         if self.log.index().is_complete() && !self.past.is_behind(self.log.vector()) && !self.is_read_only {

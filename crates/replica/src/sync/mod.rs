@@ -639,6 +639,7 @@ impl Replica {
             }
             SyncMessage::Forgotten(positions) => {
                 self.past.learn_of_past(&mut self.cx, self.me.role, &self.log, &positions);
+                self.witness.note_loss(&mut *self.cx.disk, &self.membership);
                 self.send(id, SyncMessage::Reminded);
             }
             SyncMessage::Reminded => {
@@ -660,6 +661,7 @@ impl Replica {
                     self.refresh_members(true);
                 }
                 self.settle_past(id);
+                self.witness.note_drained(&self.exchanges);
                 let is_catching_up = (self.exchanges.is_thin(id) || self.waits_after_repair())
                     && !self.exchanges.has_caught_up_with(&self.log, id);
                 self.exchanges.entry(id).and_modify(|exchange| exchange.is_catching_up = is_catching_up);
