@@ -35,26 +35,38 @@ pub fn remove_metadata(request: &mut Request) -> Result<(), Problem> {
         _ => return Ok(()),
     };
     for (field, value) in fields {
-        if let Value::String(url) = value
-            && let Some((media_type, sent)) = picture_in(url)
-        {
-            let refusal = || {
-                let advice = "has metadata that may give the camera's position. Send a whole JPEG, PNG or WebP";
-                Problem::new(StatusCode::BAD_REQUEST, "invalid", format!("the picture in `{field}` {advice}"))
-            };
-            let cleaned = without_metadata(sent.clone()).ok_or_else(refusal)?;
-            if cleaned != sent {
-                *url = format!("data:image/{media_type};base64,{}", BASE64.encode(cleaned));
-            }
-        }
+        clean(value).ok_or_else(|| {
+            let advice = "has metadata that may give the camera's position. Send a whole JPEG, PNG or WebP";
+            Problem::new(StatusCode::BAD_REQUEST, "invalid", format!("the picture in `{field}` {advice}"))
+        })?;
     }
     Ok(())
 }
 
+/// Cleans the pictures at any depth of a value. Returns `None` if one of them cannot be cleaned.
+fn clean(value: &mut Value) -> Option<()> {
+    match value {
+        Value::Array(items) => items.iter_mut().try_for_each(clean),
+        Value::Object(parts) => parts.values_mut().try_for_each(clean),
+        Value::String(url) => {
+            if let Some((header, sent)) = picture_in(url) {
+                let cleaned = without_metadata(sent.clone())?;
+                if cleaned != sent {
+                    *url = format!("{header},{}", BASE64.encode(cleaned));
+                }
+            }
+            Some(())
+        }
+        _ => Some(()),
+    }
+}
+
+/// What comes before the comma in a `data:` URL, and its file. A client may give a picture any media type.
 fn picture_in(url: &str) -> Option<(&str, Bytes)> {
-    let (media_type, text) = url.strip_prefix("data:image/")?.split_once(";base64,")?;
+    url.get(..5).filter(|scheme| scheme.eq_ignore_ascii_case("data:"))?;
+    let (header, text) = url.split_once(',').filter(|(header, _)| header.to_ascii_lowercase().ends_with(";base64"))?;
     // The `base64` command wraps its lines.
-    Some((media_type, BASE64.decode(String::from_iter(text.split_ascii_whitespace())).ok()?.into()))
+    Some((header, BASE64.decode(String::from_iter(text.split_ascii_whitespace())).ok()?.into()))
 }
 
 /// Keeps the picture, its colour space and its orientation. Returns `None` if the file has metadata and cannot be parsed.
@@ -164,6 +176,17 @@ mod tests {
         let webp = chunk(b"RIFF", &[b"WEBP", &chunks.concat()[..], &chunk(b"XMP ", POSITION)].concat());
         let cleaned = without_metadata(webp.into()).unwrap();
         assert!(!has_position(&cleaned) && cleaned.ends_with(&pixels));
+    }
+
+    #[test]
+    fn a_picture_is_cleaned_at_any_depth_and_under_any_media_type() {
+        let guest = |file: &[u8]| {
+            let url = |media_type| format!("data:{media_type};base64,{}", BASE64.encode(file));
+            serde_json::json!({ "photo": url("image/jpeg"), "more": [[url("application/octet-stream")], url("")] })
+        };
+        let mut sent = guest(&from_a_camera(Orientation::NoTransforms));
+        assert_eq!((clean(&mut sent), sent), (Some(()), guest(&plain())));
+        assert_eq!(clean(&mut guest(b"\0\0\0\x18ftypheic Exif\0\0 GPS")), None);
     }
 
     #[test]
