@@ -100,6 +100,9 @@ pub struct Edit {
     /// or a vehicle that has never shown the record, only a stocktake replaces another device's value.
     #[schema(value_type = Option<Vec<Id>>)]
     pub seen: Option<Vec<UpdateId>>,
+    /// For each field, those of `seen` whose value in it was not shown, and so stays. Only the desk's forms give it.
+    #[serde(skip)]
+    pub unread: BTreeMap<String, std::collections::BTreeSet<UpdateId>>,
     /// The `version` of the read that `seen` is from. With it, a field that has been unset since that read stays
     /// unset beside the new value, as a disagreement. Without it, so does one that was unset before, unless `seen` is empty.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -43,7 +43,7 @@ pub struct Import {
     #[arg(long, value_name = "LINE")]
     headings: Option<u64>,
     /// How to read a date such as 05/01/27
-    #[arg(long, value_parser = ["day-first", "month-first"])]
+    #[arg(long, value_parser = ["day-first", "month-first", "year-first"])]
     dates: Option<String>,
     /// The decimal mark, which decides what 1.250 means
     #[arg(long, value_parser = ["point", "comma"])]
@@ -172,7 +172,7 @@ fn how_to_answer(question: &Question) -> String {
         Question::Column { column, .. } => format!("--column \"{column}=HEADING\" (or \"{column}=\" if there is none)"),
         Question::Sheet { .. } => "--sheet NAME".into(),
         Question::Headings { .. } => "--headings LINE (or --headings 0 if there are none)".into(),
-        Question::Dates { .. } => "--dates day-first or month-first".into(),
+        Question::Dates { .. } => "--dates day-first or month-first or year-first".into(),
         Question::Decimal { .. } => "--decimal point or comma".into(),
         Question::MIs { .. } => "--m-is male or female".into(),
     }

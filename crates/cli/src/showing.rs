@@ -50,7 +50,7 @@ fn when(view: &RecordView) -> String {
 }
 
 fn local_time(at: i64) -> String {
-    let (day, time) = Seen { from: at, until: at }.day_and_time();
+    let (day, time) = Seen::moment(at).day_and_time();
     format!("{day} {time}")
 }
 

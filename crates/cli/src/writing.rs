@@ -302,11 +302,15 @@ impl Command {
                 let report = json!({"status": "missing", "description": description, "contact": contact});
                 more.create(Kind::Person, None, [person.fields(), report])?
             }
-            Self::Sighting { person, status, about, seen_at, text, more } => more.create(
-                Kind::Sighting,
-                about,
-                [person.fields(), json!({"status": status, "text": text, SEEN_AT: seen_at})],
-            )?,
+            Self::Sighting { person, status, about, seen_at, text, more } => {
+                let mut news = std::collections::BTreeMap::from([(SEEN_AT.into(), json!(seen_at))]);
+                news.extend(Seen::zone_note(&news));
+                more.create(
+                    Kind::Sighting,
+                    about,
+                    [person.fields(), json!({"status": status, "text": text}), json!(news)],
+                )?
+            }
             Self::Roster(Roster::Create { place, more }) => {
                 more.create(Kind::Roster, None, [json!({"place": place})])?
             }

@@ -18,8 +18,10 @@ use crate::cases::history;
 use crate::cases::notices::Reader;
 use crate::exchange::Keyless;
 use crate::marked_names::KnownNames;
+use crate::on_screen::OnScreen;
 use crate::problem::{Outcome, Problem};
 use crate::rows::Rows;
+use crate::seen::Seen;
 
 /// Small enough that reading a page does not hold up the device's other work.
 const LIST_PAGE: u32 = 250;
@@ -157,15 +159,23 @@ impl Device {
     ) -> Outcome<Written> {
         let author = self.author.as_ref().filter(|_| matches!(kind, Kind::Person | Kind::Sighting));
         fields.extend(author.map(|staff| history::first_note(staff)));
+        fields.extend(Seen::zone_note(&fields));
         ask!(self, Request::Create(Create { kind, about, fields, key: Some(key) }), Written)
     }
 
     /// Replaces only the values in `seen`, so that nothing is overwritten unseen.
-    pub async fn edit(&self, record: RecordId, mut edit: Edit, seen: Vec<UpdateId>, key: String) -> Outcome<Written> {
+    pub async fn edit(
+        &self,
+        record: RecordId,
+        mut edit: Edit,
+        seen: impl Into<OnScreen>,
+        key: String,
+    ) -> Outcome<Written> {
+        let OnScreen { updates: seen, unread } = seen.into();
         let note =
             self.author.as_ref().and_then(|staff| history::note_of(record, &edit, !seen.is_empty(), staff, &key));
         edit.set.extend(note);
-        ask!(self, Request::Edit(record, Edit { seen: Some(seen), key: Some(key), ..edit }), Written)
+        ask!(self, Request::Edit(record, Edit { seen: Some(seen), unread, key: Some(key), ..edit }), Written)
     }
 
     /// Whether this device has already made or edited the record with this key, so that a form is being sent again.

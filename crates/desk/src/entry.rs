@@ -504,7 +504,7 @@ impl Entry {
 
     /// The first and the last second at which its status may have been true.
     pub fn span(&self) -> Seen {
-        self.seen.unwrap_or(Seen { from: self.at, until: self.at })
+        self.seen.unwrap_or(Seen::moment(self.at))
     }
 
     /// When the person was seen, for showing, if anybody said so here or at the desk that exported the entry.

@@ -23,6 +23,7 @@ mod imported;
 mod marked_names;
 mod matching;
 mod news;
+mod on_screen;
 mod outside;
 mod pages;
 mod people;

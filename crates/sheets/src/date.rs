@@ -36,9 +36,12 @@ const SERIAL_EPOCH: Date = Date::constant(1899, 12, 30);
 pub enum DateOrder {
     DayFirst,
     MonthFirst,
+    /// As in `27-01-20`.
+    YearFirst,
 }
 
 /// The time that a date stands for. A day is all of that day, and a time with no seconds is all of that minute.
+/// Midnight is all of its day, since that is how databases write a day.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Period {
     /// The day as it was written, whatever the time zone.
@@ -46,6 +49,8 @@ pub struct Period {
     /// The first second and the last, since 1970.
     pub first: i64,
     pub last: i64,
+    /// The cell has a time of day, even if that is midnight.
+    pub has_clock: bool,
 }
 
 /// Reads a date. A time with no offset is in the zone of `now`, and a year that is missing or has two digits is the
@@ -62,11 +67,34 @@ pub fn read(cell: &str, order: DateOrder, now: &ZonedDateTime) -> Option<Period>
     let zone = clock.and_then(|clock| clock.offset).map_or_else(|| now.time_zone().clone(), TimeZone::fixed);
     let second = |time: DateTime| zone.to_timestamp(time).ok().map(Timestamp::as_second);
     let first = second(day.to_datetime(clock.map_or(Time::midnight(), |clock| clock.time)))?;
-    let last = match clock {
+    let last = match clock.filter(|clock| clock.time != Time::midnight()) {
         None => second(day.tomorrow().ok()?.into())? - 1,
         Some(clock) => first + if clock.has_seconds { 0 } else { 59 },
     };
-    Some(Period { day, first, last })
+    Some(Period { day, first, last, has_clock: clock.is_some() })
+}
+
+/// What a cell suggests about whether its file puts the year first.
+#[derive(PartialEq)]
+pub enum YearFirst {
+    /// It is then a date within a year of now, and nearer to now than in any other order.
+    Likely,
+    /// It is then no date, or a distant one where another order gives a recent one.
+    RuledOut,
+    Unknown,
+}
+
+/// Nearly every date such as `05/01/27` could be of 2005, so only the distance from now can raise the doubt.
+pub fn year_first(cell: &str, now: &ZonedDateTime) -> YearFirst {
+    const YEAR_S: u64 = 366 * 86_400;
+    let distance = |order| read(cell, order, now).map(|date| date.first.abs_diff(now.timestamp().as_second()));
+    let other = [DateOrder::DayFirst, DateOrder::MonthFirst].into_iter().filter_map(distance).min();
+    match (distance(DateOrder::YearFirst), other) {
+        (Some(own), other) if own <= YEAR_S && other.is_none_or(|other| own < other) => YearFirst::Likely,
+        (None, Some(_)) => YearFirst::RuledOut,
+        (Some(own), Some(other)) if own > YEAR_S && other <= YEAR_S => YearFirst::RuledOut,
+        _ => YearFirst::Unknown,
+    }
 }
 
 /// The longest run of a cell's words that is a date, as in "Left on 14 Jan with family".
@@ -168,8 +196,10 @@ fn read_day(text: &str, order: DateOrder, latest: Date) -> Option<Date> {
     let (year, (month, day)) = match (named_month.as_deref(), &numbers[..]) {
         (Some(month), &[year, day]) if year.len() == 4 => (year, (month, day)),
         (Some(month), &[day, year]) => (year, (month, day)),
+        (Some(_), &[number]) if is_a_month_of_a_year(text, number, latest) => return None,
         (Some(month), &[day]) => ("", (month, day)),
         (None, &[year, month, day]) if year.len() == 4 => (year, (month, day)),
+        (None, &[year, month, day]) if order == DateOrder::YearFirst => (year, (month, day)),
         (None, &[a, b, year]) => (year, in_order(a, b)),
         (None, &[compact]) if compact.len() == 8 => (&compact[..4], (&compact[4..6], &compact[6..])),
         _ => return None,
@@ -188,6 +218,13 @@ fn read_day(text: &str, order: DateOrder, latest: Date) -> Option<Date> {
         4 => Date::new(year.parse().ok()?, month, day).ok(),
         _ => None,
     }
+}
+
+/// Whether the text is how a spreadsheet shows a recent month, as in `Jan-27`. It does not give the day.
+fn is_a_month_of_a_year(text: &str, number: &str, latest: Date) -> bool {
+    let is_recent = |year: i16| (0..=1).contains(&(latest.year() % 100 - year));
+    text.trim_end().strip_suffix(number).is_some_and(|month| month.ends_with('-'))
+        && number.parse().is_ok_and(is_recent)
 }
 
 /// Splits a word such as `5th` or `05jan2027` where digits meet other characters.
@@ -252,6 +289,8 @@ mod tests {
             ("2027/02/20 3:00:00 PM GMT+3", 0, 0),
             ("2027/02/20 5:30:00 PM GMT+5:30", 0, 0),
             ("46438.75", 0, 0),
+            ("2027-02-20 00:00:00", -18 * 3600, 6 * 3600 - 1),
+            ("2027-02-20T00:00:00Z", -12 * 3600, 12 * 3600 - 1),
             ("2027-02-20", -18 * 3600, 6 * 3600 - 1),
         ] {
             let period = read(cell, MonthFirst, &now()).expect(cell);
@@ -272,6 +311,7 @@ mod tests {
             "14:30",
             "5 Jan 2027 25:00",
             "May 2026",
+            "Jan-27",
         ] {
             assert_eq!(days(cell), [None, None], "{cell}");
         }

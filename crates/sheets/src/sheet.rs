@@ -7,7 +7,7 @@ use jiff::ZonedDateTime;
 use crate::cell::{Fault, Kind};
 use crate::columns::{Column, Holds};
 use crate::count::{DecimalMark, Number};
-use crate::date::{self, DateOrder, Period};
+use crate::date::{self, DateOrder, Period, YearFirst};
 use crate::header::{Header, MAX_PREAMBLE};
 use crate::layout::{Heading, Layout, Usage};
 use crate::merged::join_headings;
@@ -192,6 +192,21 @@ impl Sheet {
         })
     }
 
+    /// A cell that is likely to have its year first, unless another cell shows that the file does not write dates so.
+    fn doubt_of_year<'a>(&self, cells: impl Iterator<Item = (u64, &'a str)>) -> Option<(u64, String)> {
+        let mut doubt = None;
+        // A year of four digits leaves no doubt of where it is.
+        let has_a_long_number = |cell: &str| cell.split(|it: char| !it.is_numeric()).any(|it| it.chars().count() > 3);
+        for (line, cell) in cells.filter(|(_, cell)| cell.contains(char::is_numeric) && !has_a_long_number(cell)) {
+            match date::year_first(date::among_words(cell, &self.now).unwrap_or(cell), &self.now) {
+                YearFirst::RuledOut => return None,
+                YearFirst::Likely => doubt = doubt.or_else(|| Some((line, cell.into()))),
+                YearFirst::Unknown => {}
+            }
+        }
+        doubt
+    }
+
     /// Works out how the file writes dates, numbers and sexes, and asks wherever it does not show that.
     fn settle_conventions(&mut self, has_commas: bool) {
         let mut questions = Vec::new();
@@ -201,8 +216,8 @@ impl Sheet {
                 let whole = date::read(cell, order, &self.now);
                 whole.or_else(|| date::read(date::among_words(cell, &self.now)?, order, &self.now))
             };
-            let shown =
-                convention(self.cells_holding(Holds::Date).chain(self.cells_holding(Holds::Status)), orders, read);
+            let cells = self.cells_holding(Holds::Date).chain(self.cells_holding(Holds::Status));
+            let shown = self.doubt_of_year(cells.clone()).map_or_else(|| convention(cells, orders, read), Err);
             shown.map_err(|(line, cell)| questions.push(Question::Dates { line, cell })).ok().flatten()
         });
         let decimal = self.answers.decimal.or_else(|| {

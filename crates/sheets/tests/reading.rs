@@ -136,6 +136,8 @@ fn a_convention_is_taken_from_the_other_cells_or_from_the_person_and_never_guess
         with_cells("date", cells, answers).rows().next().unwrap().date("date").unwrap().day.to_string()
     };
     assert_eq!([day(&["05/01/27", "20/12/26"], &none), day(&["05/01/27"], &given)], ["2027-01-05", "2027-05-01"]);
+    let year_first = Answers { dates: Some(DateOrder::YearFirst), ..Answers::default() };
+    assert_eq!([day(&["27-01-20"], &year_first), day(&["27-01-20", "20-12-26"], &none)], ["2027-01-20", "2020-01-27"]);
     let count = |cells, answers| with_cells("count", cells, answers).rows().next().unwrap().count("count").unwrap();
     assert_eq!(
         [count(&["2.000", "3.50"], &none), count(&["2.000", "3,5"], &none), count(&["2.000"], &given)],
@@ -149,6 +151,7 @@ fn a_convention_is_taken_from_the_other_cells_or_from_the_person_and_never_guess
     for (heading, cells, question) in [
         ("date", &["05/01/27"][..], Question::Dates { line: 2, cell: "05/01/27".into() }),
         ("date", &["20/12/26", "12/20/26", "5/1/27"], Question::Dates { line: 4, cell: "5/1/27".into() }),
+        ("date", &["27-01-20", "26-12-30"], Question::Dates { line: 2, cell: "27-01-20".into() }),
         ("count", &["7", "1.250"], Question::Decimal { line: 3, cell: "1.250".into() }),
         ("sex", &["M", "V"], Question::MIs { line: 2 }),
         ("sexo", &["M"], Question::MIs { line: 2 }),

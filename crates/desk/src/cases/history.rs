@@ -13,6 +13,7 @@ use super::notices::{MESSAGE, READ};
 use crate::device::Device;
 use crate::fields::text;
 use crate::ids::fingerprint;
+use crate::on_screen::OnScreen;
 use crate::problem::Outcome;
 
 /// Followed by a part of the write's key: a list of the member of staff, what they did, and the fields that they changed.
@@ -83,7 +84,7 @@ impl Device {
         record: RecordId,
         mut edit: Edit,
         changes: &Edit,
-        seen: Vec<UpdateId>,
+        seen: OnScreen,
         key: String,
     ) -> Outcome<Written> {
         let mut unnamed = self.clone();

@@ -11,6 +11,7 @@ use super::timing::Timing;
 use crate::entry::{Entry, FOLLOWS, OR, PLACE_FOLLOWS, Source};
 use crate::fields::{distinct, is_disputed, seen, text};
 use crate::imported::is_as_imported;
+use crate::on_screen::OnScreen;
 
 /// Written with "reunited": the `Part` that it replaced, for undoing it.
 pub const BEFORE_REUNION: &str = "kept/before-reunion";
@@ -27,8 +28,8 @@ pub fn is_account_field(field: &str) -> bool {
 }
 
 /// The updates behind a record's accounts, and behind the notes that go with them.
-pub fn account_writers(view: &RecordView) -> Vec<UpdateId> {
-    seen(view, |field| is_account_field(field) || field == FOLLOWS || field.starts_with(KEPT))
+pub fn account_writers(view: &RecordView) -> OnScreen {
+    OnScreen::new(view, seen(view, |field| is_account_field(field) || field == FOLLOWS || field.starts_with(KEPT)))
 }
 
 fn detail_of(field: &str) -> &'static str {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use floodline_api::{EntryId, RecordView, SINCE, Stamp};
 
-use super::timing::{Clock, Timing};
+use super::timing::{Clock, Timing, is_by_a_sheet};
 use crate::entry::{check_in, written_by};
 use crate::presence::bad_news;
 use crate::seen::Seen;
@@ -22,6 +22,7 @@ pub fn last_listed(view: &RecordView, guest: &EntryId, left: Option<Stamp>) -> O
 pub fn guests_timing(view: &RecordView, guest: &EntryId, left: Option<(Stamp, bool)>) -> Option<Timing> {
     let timing = |label, Stamp { at, by }, is_backdated: bool| Timing {
         backdated: is_backdated.then(|| Seen::day_or_moment(at)),
+        is_from_a_file: is_backdated || is_by_a_sheet(view, guest, by),
         doubt_s: view.clock_doubt_s(by),
         ..Timing::new(label, at, Clock::Writer(by))
     };

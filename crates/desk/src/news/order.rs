@@ -50,7 +50,9 @@ struct Account<'a> {
 
 struct Order<'a> {
     accounts: Vec<Account<'a>>,
-    /// For each account, those that its writer had been shown, directly or not.
+    /// For each account, those that it names as shown to its writer.
+    listed: Vec<BTreeSet<usize>>,
+    /// For each account, those that it names, and those that they answer in turn.
     shown: Vec<BTreeSet<usize>>,
     now: i64,
 }
@@ -69,25 +71,52 @@ impl<'a> Order<'a> {
         let reach = |start: usize| {
             let (mut reached, mut next) = (BTreeSet::new(), vec![start]);
             while let Some(at) = next.pop() {
-                next.extend(listed[at].iter().filter(|&&earlier| reached.insert(earlier)));
+                // A dated account may be older than what its writer saw, so an answer to it is no answer to those.
+                if at == start || accounts[at].timing.seen.is_none() {
+                    next.extend(listed[at].iter().filter(|&&earlier| reached.insert(earlier)));
+                }
             }
             reached
         };
-        Self { shown: (0..accounts.len()).map(reach).collect(), accounts, now }
+        Self { shown: (0..accounts.len()).map(reach).collect(), listed, accounts, now }
+    }
+
+    fn is_a_death(&self, account: usize) -> bool {
+        self.accounts[account].entry.says("dead")
+    }
+
+    /// Whether the writer of `one` knew of `other`. Only a writer who was shown a death itself knew of it.
+    fn knew_of(&self, one: usize, other: usize) -> bool {
+        (if self.is_a_death(other) { &self.listed } else { &self.shown })[one].contains(&other)
     }
 
     /// An account is later than what its writer had been shown, unless it says when the person was seen.
     fn answers(&self, one: usize, other: usize) -> bool {
         let is_of_now = self.accounts[one].timing.seen.is_none() || !self.accounts[other].entry.has_news();
-        is_of_now && self.shown[one].contains(&other) && !self.shown[other].contains(&one)
+        is_of_now && self.knew_of(one, other) && !self.shown[other].contains(&one)
     }
 
     fn is_later(&self, one: usize, other: usize) -> bool {
         let (ours, theirs) = (self.accounts[one], self.accounts[other]);
-        let is_dated_later = || is_dated_later(ours, theirs, self.shown[one].contains(&other), self.now);
+        let is_dated_later = || is_dated_later(ours, theirs, self.knew_of(one, other), self.now);
         ours.position != theirs.position
             && ours.entry.has_news()
             && (self.answers(one, other) || (!self.answers(other, one) && is_dated_later()))
+    }
+
+    /// Whether `one`, which is later than `other`, may take its place. Any account may, unless `other` is a death. That
+    /// takes a writer who knew of the death, or somebody who has since seen the person.
+    fn may_hide(&self, one: usize, other: usize) -> bool {
+        let (ours, theirs) = (self.accounts[one], self.accounts[other]);
+        if !self.is_a_death(other) || self.knew_of(one, other) {
+            return true;
+        }
+        match ours.timing.seen {
+            _ if ours.timing.is_from_a_file => are_notes_on_one_person(ours.entry, theirs.entry),
+            Some(seen) => seen.is_after_in_every_zone(theirs.timing.span()),
+            // A form that lists what it showed may have been opened, or first saved, before the death was logged.
+            None => ours.timing.follows.is_empty(),
+        }
     }
 
     /// Those of some accounts that none of the others is later than. In a circle some time must be wrong, so no time
@@ -99,8 +128,20 @@ impl<'a> Order<'a> {
             is_later(one, other) && (circles[one] != circles[other] || self.answers(among[one], among[other]))
         };
         let all = 0..among.len();
-        all.clone().filter(|&it| !all.clone().any(|other| outdates(other, it))).map(|it| among[it]).collect()
+        let is_hidden = |it| all.clone().any(|other| outdates(other, it) && self.may_hide(among[other], among[it]));
+        let standing = Vec::from_iter(all.clone().filter(|&it| !is_hidden(it)));
+        // Nothing is lost if a death gives way to later news of it, for as long as that news stands.
+        let is_restated = |it| standing.iter().any(|&other| self.is_a_death(among[other]) && outdates(other, it));
+        standing.iter().filter(|&&it| !is_restated(it)).map(|&it| among[it]).collect()
     }
+}
+
+/// Whether another system has both under one person. It showed the earlier to the writer of the later.
+fn are_notes_on_one_person(one: &Entry, other: &Entry) -> bool {
+    let both = one.imported.as_ref().zip(other.imported.as_ref()).filter(|(a, b)| a.is_pfif && b.is_pfif);
+    both.is_some_and(|(a, b)| {
+        (one.about.is_some() && one.about == other.about) || (a.person_key.is_some() && a.person_key == b.person_key)
+    })
 }
 
 /// The accounts that one names as shown to its writer, or was logged in answer to.
@@ -172,7 +213,7 @@ fn is_dated_later(one: Account, other: Account, was_shown: bool, now: i64) -> bo
     let is_beyond_error = from > until.saturating_add(CLOCKS_AGREE_WITHIN_S);
     // A clock can be wrong by any amount, so it puts nothing after a death of which the writer did not know. Even
     // another death could itself be contradicted, and would then take this one with it.
-    if other.entry.says("dead") && theirs.clock != Clock::Foreign {
+    if other.entry.says("dead") {
         return is_beyond_error && was_shown;
     }
     // Such an answer does not say which of the entry's statuses its writer had seen.

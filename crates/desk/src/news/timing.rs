@@ -1,8 +1,9 @@
 //! What a record tells of when one of its statuses was true.
 
-use floodline_api::{RecordView, STATUS, Stamp, UpdateId, ValueView};
+use floodline_api::{EntryId, RecordView, STATUS, Stamp, UpdateId, ValueView};
 
 use crate::entry::{EVERY_STATUS, FOLLOWS, SOURCE_DATE, TOLD_BY, instant, written_by};
+use crate::exchange::IMPORTED;
 use crate::fields::text;
 use crate::imported::NEWS;
 use crate::seen::Seen;
@@ -32,6 +33,8 @@ pub struct Timing {
     pub is_seen_by_a_clock: bool,
     /// When a sheet says that it was true. The order in which sheets are imported then says nothing.
     pub backdated: Option<Seen>,
+    /// An import wrote it. A list can be stale, so neither its date nor the time of its import shows that somebody lives.
+    pub is_from_a_file: bool,
     /// How other entries refer to the status, in what they `follow`.
     pub label: String,
     /// The labels of the news that its writer listed as shown.
@@ -47,6 +50,7 @@ impl Timing {
             seen: None,
             is_seen_by_a_clock: false,
             backdated: None,
+            is_from_a_file: clock == Clock::Foreign,
             label,
             follows: Vec::new(),
         }
@@ -69,6 +73,7 @@ impl Timing {
             is_seen_by_a_clock: by == view.id
                 && view.fields.contains_key(TOLD_BY)
                 && seen.is_some_and(|it| !it.is_a_day()),
+            is_from_a_file: clock == Clock::Foreign || is_by_a_sheet(view, &view.id.into(), by),
             follows: lists.flatten().map(text).collect(),
             ..Self::new(label(view, by), written, clock)
         }
@@ -76,14 +81,14 @@ impl Timing {
 
     /// The first and the last second at which the status may have been true.
     pub fn span(&self) -> Seen {
-        self.seen.or(self.backdated).unwrap_or(Seen { from: self.written, until: self.written })
+        self.seen.or(self.backdated).unwrap_or(Seen::moment(self.written))
     }
 
     /// The `span`, widened by the doubt about the clock that gave it. Another device's times are compared with this.
     pub fn widest_span(&self) -> Seen {
         let (span, doubt_s) =
             (self.span(), if self.is_stated() || self.backdated.is_some() { 0 } else { self.doubt_s });
-        Seen { from: span.from.saturating_sub(doubt_s), until: span.until.saturating_add(doubt_s) }
+        Seen { from: span.from.saturating_sub(doubt_s), until: span.until.saturating_add(doubt_s), ..span }
     }
 
     /// Whether its time was given by a person or a file, and so rests on no device's clock.
@@ -95,6 +100,13 @@ impl Timing {
     pub fn lists_whole_entries(&self) -> bool {
         !self.follows.is_empty() && self.follows.iter().all(|label| label != EVERY_STATUS)
     }
+}
+
+/// Whether this update is the import of a sheet's row for that entry.
+pub fn is_by_a_sheet(view: &RecordView, entry: &EntryId, by: UpdateId) -> bool {
+    let prefix = entry.mark(IMPORTED);
+    let mut marks = view.fields.range(prefix.clone()..).take_while(|(field, _)| field.starts_with(&prefix));
+    marks.any(|(field, _)| written_by(view, field, by).next().is_some())
 }
 
 /// How other entries refer to the status that this update wrote. An import writes each version's status again, so

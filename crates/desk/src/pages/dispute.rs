@@ -80,7 +80,7 @@ fn account(id: &EntryId, view: &RecordView, side: &Side, now: i64) -> Markup {
         .map(|date| Seen::parse(&date).map(Seen::day_and_time).map_or(date, |(day, time)| format!("{day} {time}")));
     let contents = html! {
         @for (name, value) in naming(side) { (hidden(name, &value)) }
-        (hidden("seen", &seen_text(&account_writers(view))))
+        (hidden("seen", &account_writers(view).to_string()))
         div.value {
             @if let Some(status) = status {
                 div { @if status.removed { (say!("record.removed")) } @else { (field_value(STATUS, &status.value)) } }
@@ -164,10 +164,10 @@ pub async fn resolve(
             .max_by_key(|side| naming(side).len())
             .ok_or_else(already_resolved)?
             .keeping(&view);
-        seen.retain(|update| !left.contains(update));
+        seen.updates.retain(|update| !left.contains(update));
         edit
     } else if let Some(edit) = Twins::keeping(&visit.device, &view, field, typed.get("keep").parse().ok()).await? {
-        seen.retain(|update| values_here(&view, field).iter().any(|own| own.by == Some(*update)));
+        seen.updates.retain(|update| values_here(&view, field).iter().any(|own| own.by == Some(*update)));
         edit
     } else {
         keeping_value(&view, field, typed.get("keep").parse().ok())?

@@ -9,20 +9,22 @@ use serde_json::{Map, Value, json};
 
 use super::form::{
     self, ACCOUNT, AGE, CAMP, CONTACT, DESCRIPTION, Input, LOOKS, NAME, NAME_IF_KNOWN, NOTES, PLACE, RELATIVES,
-    SEEN_DAY, SEEN_TIME, SEX, Shape, Typed, UNACCOMPANIED, follows_text, hidden, seen_text,
+    SEEN_DAY, SEEN_TIME, SEX, Shape, Typed, UNACCOMPANIED, follows_text, hidden,
 };
 use super::frame::Page;
 use super::icons::icon;
 use super::question::{Question, contradictions};
-use super::{dispute, marks, parts, rosters};
+use super::{dispute, marks, parts, photos, rosters};
 use crate::address::{Path, address};
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, FOLLOWS, PLACE_FOLLOWS, Source};
 use crate::fields::{seen, setting, values_here, writers_of};
 use crate::news::{ShownAccount, account_writers};
+use crate::on_screen::OnScreen;
 use crate::people::{Graph, keep_check_in};
-use crate::photo::PHOTO;
+use crate::photo::{self, PHOTO};
 use crate::problem::{Outcome, Problem};
+use crate::seen::Seen;
 use crate::visit::Visitor;
 use crate::words::term;
 
@@ -94,7 +96,11 @@ fn page(view: &RecordView, entry: &Entry, typed: &Typed, now: i64) -> Page {
                     (hidden(SEEN_SHOWN, typed.get(SEEN_SHOWN)))
                     (form::seen_inputs(typed))
                 }
-                @if entry.source != Source::Guest { (form::photo_input(typed)) }
+                @if entry.source != Source::Guest {
+                    @for value in view.values(PHOTO) { @if let Some(photo) = photos::disputed(&entry.id, PHOTO, value) { (photo) } }
+                    @if entry.appearance.awaits_photo { p.aside { (say!("record.photo_awaited")) } }
+                    (form::photo_input(typed))
+                }
                 @if entry.appearance.has_photo { (REMOVE_PHOTO.show(typed)) }
                 div.actions {
                     button.primary { (icon("tick")) (say!("form.save")) }
@@ -136,7 +142,9 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
     }
     let mut seen =
         seen(&view, |field| [FOLLOWS, SEEN_AT, PHOTO].contains(&field) || shown.iter().any(|shown| shown == field));
-    seen.extend(shown.iter().filter_map(|field| view.pending_values.get(field)?.here.first()?.by));
+    let first_here = |field| Some((field, view.pending_values.get(field)?.here.first()?.by?));
+    let shown_while_pending: Vec<(&String, _)> = shown.iter().filter_map(first_here).collect();
+    seen.extend(shown_while_pending.iter().map(|&(_, by)| by));
     if let Some(field) = id.guest_field() {
         // A guest is one value. Saving replaces only the one that fills the form, since another may have other details.
         let guest = view.fields.get(&field).and_then(|values| values.first());
@@ -146,13 +154,15 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
         let graph = Graph::around(&visit.device, vec![entry.clone()], visit.device.now()).await?;
         typed.0.insert(PLACE_FOLLOWS.into(), entry.label.clone());
         typed.0.insert(ACCOUNT.into(), json!(ShownAccount::of(&view, &entry)).to_string());
-        seen.extend(account_writers(&view));
-        seen.sort();
-        seen.dedup();
+        seen.extend(account_writers(&view).updates);
         typed.0.insert("version".into(), json!(view.version).to_string());
         typed.0.extend(graph.person(&id).map(|person| (FOLLOWS.into(), follows_text(&person))));
     }
-    typed.0.insert("seen".into(), seen_text(&seen));
+    let mut seen = OnScreen::new(&view, seen);
+    shown_while_pending.into_iter().for_each(|(field, by)| seen.show(field, by));
+    let undisplayable = view.values(PHOTO).filter(|it| photo::in_value(&it.value).is_none());
+    undisplayable.filter_map(|it| it.by).for_each(|by| seen.hide(PHOTO, by));
+    typed.0.insert("seen".into(), seen.to_string());
     Ok(visit.show(page(&view, &entry, &typed, visit.device.now())).await)
 }
 
@@ -193,6 +203,7 @@ fn changes(entry: &Entry, typed: &Typed, device: &Device) -> Outcome<Edit> {
         None if has_new_time(typed) => edit.unset.push(SEEN_AT.into()),
         _ => {}
     }
+    edit.set.extend(Seen::zone_note(&edit.set).filter(|_| has_new_time(typed)));
     Ok(edit)
 }
 

@@ -200,7 +200,7 @@ fn choices(layout: &Layout, subject: Subject, options: &Options) -> Markup {
             }
             @for (_, control) in used { (control) }
             @if answers.dates.is_some() || asks(|it| matches!(it, Question::Dates { .. })) {
-                (worded("dates", text(serde_json::to_value(answers.dates)), &["day_first", "month_first"]))
+                (worded("dates", text(serde_json::to_value(answers.dates)), &["day_first", "month_first", "year_first"]))
             }
             @if answers.decimal.is_some() || asks(|it| matches!(it, Question::Decimal { .. })) {
                 (worded("decimal", text(serde_json::to_value(answers.decimal)), &["point", "comma"]))

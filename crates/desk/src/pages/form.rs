@@ -13,6 +13,7 @@ use crate::age::Age;
 use crate::entry::{FOLLOWS, WITHHELD};
 use crate::ids::{fingerprint, random_text};
 use crate::news::{Person, ShownAccount};
+use crate::on_screen::OnScreen;
 use crate::photo::{self, PHOTO};
 use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
@@ -74,7 +75,7 @@ impl Typed {
     pub fn seen_at(&self, now: i64) -> Outcome<Option<String>> {
         let text = match (self.get(SEEN_DAY), self.get(SEEN_TIME)) {
             ("", "") => return Ok(None),
-            ("", time) => format!("{} {time}", Seen { from: now, until: now }.day_and_time().0),
+            ("", time) => format!("{} {time}", Seen::moment(now).day_and_time().0),
             (day, time) => format!("{day} {time}"),
         };
         match Seen::parse(&text) {
@@ -92,8 +93,8 @@ impl Typed {
     }
 
     /// The values that were on the screen when the form was.
-    pub fn seen(&self) -> Vec<UpdateId> {
-        self.get("seen").split_whitespace().filter_map(|update| update.parse().ok()).collect()
+    pub fn seen(&self) -> OnScreen {
+        OnScreen::parse(self.get("seen"))
     }
 
     /// The field to write with a new status, which says what news of its person was on the screen.
@@ -324,8 +325,9 @@ pub fn hidden(name: &str, value: &str) -> Markup {
     html! { input type="hidden" name=(name) value=(value); }
 }
 
+/// For a form that writes the one field in which it shows these updates' values. Any other needs `OnScreen::new`.
 pub fn seen_text(seen: &[UpdateId]) -> String {
-    seen.iter().map(UpdateId::to_string).collect::<Vec<_>>().join(" ")
+    OnScreen::from(seen.to_vec()).to_string()
 }
 
 pub fn follows_text(person: &Person) -> String {

@@ -104,7 +104,7 @@ pub async fn withhold(
         }
     } else {
         for entry in marked(&graph, &id).own {
-            written = Some(set_mark(device, entry, false, typed.seen(), &typed.key()).await?);
+            written = Some(set_mark(device, entry, false, typed.seen().updates, &typed.key()).await?);
         }
     }
     Ok(match written {
@@ -206,7 +206,7 @@ pub async fn undo_reunion(
 
 pub fn undo_reunion_button(report: &RecordView) -> Markup {
     let contents =
-        html! { (hidden("seen", &seen_text(&account_writers(report)))) button { (say!("record.undo_reunion")) } };
+        html! { (hidden("seen", &account_writers(report).to_string())) button { (say!("record.undo_reunion")) } };
     html! { @if undoing_reunion(report).is_some() { (form::action(&(address(&report.id.into()) + "/undo-reunion"), contents)) } }
 }
 
@@ -214,7 +214,7 @@ pub fn reunite_button(report: &RecordView, entry: &Entry, person: &Person) -> Ma
     form::action(
         &(address(&report.id.into()) + "/reunite"),
         html! {
-            (hidden("seen", &seen_text(&account_writers(report))))
+            (hidden("seen", &account_writers(report).to_string()))
             (hidden(form::ACCOUNT, &json!(ShownAccount::of(report, entry)).to_string()))
             (hidden(FOLLOWS, &follows_text(person)))
             button.good { (icon("tick")) (say!("record.reunite")) }

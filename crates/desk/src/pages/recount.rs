@@ -6,13 +6,14 @@ use floodline_api::{Edit, ITEM, Kind, Place, RecordId, RecordView};
 use maud::{Markup, html};
 use serde_json::json;
 
-use super::form::{self, Input, PLACE, Shape, Typed, hidden, seen_text};
+use super::form::{self, Input, PLACE, Shape, Typed, hidden};
 use super::frame::Page;
 use super::icons::icon;
 use super::{dispute, rosters, supplies};
 use crate::address::Path;
 use crate::exchange::Twins;
 use crate::fields::{field, seen};
+use crate::on_screen::OnScreen;
 use crate::problem::{Outcome, Problem};
 use crate::stock::QUANTITY;
 use crate::visit::{Visit, Visitor};
@@ -78,7 +79,7 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcom
         typed.0.extend([input.field.into(), was(input)].map(|name| (name, field(&view, input.field))));
     }
     let shown = seen(&view, |field| inputs(&view).iter().any(|input| input.field == field));
-    typed.0.insert("seen".into(), seen_text(&shown));
+    typed.0.insert("seen".into(), OnScreen::new(&view, shown).to_string());
     typed.0.insert("version".into(), json!(view.version).to_string());
     typed.0.insert(TWINS.into(), json!(Twins::notes_for_a_recount(&listed)).to_string());
     Ok(visit.show(page(&listed, &typed, visit.device.now())).await)

@@ -4,16 +4,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use axum::response::{IntoResponse, Redirect, Response};
-use floodline_api::{Edit, ITEM, Kind, PLACE, WITHHELD, Written};
+use floodline_api::{CAMP, Edit, ITEM, Kind, PLACE, SEEN_AT, STATUS, WITHHELD, Written};
 use floodline_names::{Agreement, compare};
 use serde_json::Value;
 
 use super::form::{NAME, Typed};
 use super::question::Question;
 use crate::address::address;
+use crate::entry::{EVERY_STATUS, FOLLOWS};
 use crate::fields::field;
 use crate::ids::fingerprint;
 use crate::problem::Outcome;
+use crate::seen::Seen;
 use crate::sent;
 use crate::stock::QUANTITY;
 use crate::visit::Visit;
@@ -95,6 +97,21 @@ fn changes(last: &sent::Form, fields: &Fields) -> Edit {
     Edit { set, unset: cleared.cloned().collect(), ..Edit::default() }
 }
 
+/// A status goes with its date, and a place with its camp. A correction of either writes both as the form has them, since
+/// a new status does not inherit a date, and a new place does not inherit a camp.
+fn complete_account(edit: &mut Edit, fields: &Fields, typed: &Typed) {
+    for pair in [[STATUS, SEEN_AT], [PLACE, CAMP]] {
+        if edit.set.keys().chain(&edit.unset).any(|field| pair.contains(&field.as_str())) {
+            edit.set.extend(pair.into_iter().filter_map(|field| Some((field.into(), fields.get(field)?.clone()))));
+        }
+    }
+    if edit.set.contains_key(STATUS) {
+        // The form's writer has been shown no more than when it was opened, whatever has been logged since.
+        edit.set.extend([typed.follows().unwrap_or((FOLLOWS.into(), vec![EVERY_STATUS].into()))]);
+        edit.set.extend(Seen::zone_note(fields));
+    }
+}
+
 /// Asks whether the form corrects the record that it made before, and if so corrects it. `fields` has what was typed.
 /// Gives nothing if the form is to make a record, or is a retry of the one that did.
 pub async fn correct(
@@ -131,7 +148,10 @@ pub async fn correct(
         question.answers.retain(|(answer, _)| *answer != ANOTHER || !is_as_created);
         return Ok(Some(visit.ask(section, question, typed).await));
     }
-    let edit = changes(last, fields);
+    let mut edit = changes(last, fields);
+    if matches!(view.kind, Some(Kind::Person | Kind::Sighting)) {
+        complete_account(&mut edit, fields, typed);
+    }
     if edit == Edit::default() {
         return Ok(Some(Redirect::to(&page).into_response()));
     }

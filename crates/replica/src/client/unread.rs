@@ -99,10 +99,17 @@ impl Unread<'_> {
             && !may_have_shown(self.local.disk, self.history, id)
     }
 
-    /// The values that `draft` must not replace in `copy`. The hub has the bodies `at_hub`.
+    /// The values that `draft` must not replace in `copy`. The hub has the bodies `at_hub`. They include those that
+    /// the draft spares already, because its writer was not shown them, even if they have arrived since.
     pub fn spared_by(&self, id: RecordId, copy: &Record, draft: &Draft, at_hub: &[UpdateId]) -> Spared {
         let (mut spared, is_blind) = (Spared::new(), draft.seen.is_none() && self.is_blind(id, copy, draft));
         let names = draft.set.keys().chain(&draft.unset).chain(draft.keep.keys());
+        for (name, unshown) in names.clone().filter_map(|name| Some((name, draft.spared.get(name)?))) {
+            let originals = BTreeSet::from_iter(unshown.iter().map(|&by| copy.original(by)));
+            let writers = copy.fields.get(&**name).into_iter().flat_map(|field| &field.values).map(|value| value.by);
+            let twins = writers.filter(|&by| originals.contains(&copy.original(by)));
+            spared.insert(name.clone(), twins.chain(unshown.iter().copied()).collect());
+        }
         let fields = names.filter_map(|name| Some((name, copy.fields.get(&**name)?)));
         // `seen` has no fields. It may name an update for a short value that was read beside a text that had not come.
         // Naming it in an edit of the text alone replaces that, as do a stand-in and an undoing.
@@ -127,7 +134,8 @@ impl Unread<'_> {
             let originals: BTreeSet<_> = unread.map(|value| copy.original(value.by)).collect();
             let writers = field.values.iter().map(|value| value.by);
             if !originals.is_empty() {
-                spared.insert(name.clone(), writers.filter(|&by| originals.contains(&copy.original(by))).collect());
+                let twins = writers.filter(|&by| originals.contains(&copy.original(by)));
+                spared.entry(name.clone()).or_default().extend(twins);
             }
         }
         spared

@@ -46,13 +46,13 @@ impl Replica {
     pub(crate) fn edit(
         &mut self,
         record: RecordId,
-        Edit { set, unset, add, keep, seen, version, key }: Edit,
+        Edit { set, unset, add, keep, seen, unread, version, key }: Edit,
         answer: &Answer,
     ) -> Result<Written, Refusal> {
         let version = version.map(|VersionView { updates, digest }| Version { updates, digest });
         self.write(
             Target::Edit(record),
-            Draft { set, unset, add, keep, seen, version, ..Draft::default() },
+            Draft { set, unset, add, keep, seen, spared: unread, version, ..Draft::default() },
             key,
             answer,
         )

@@ -138,7 +138,7 @@ impl Merge<'_> {
     fn is_of_same_time(&self, mark: &Mark) -> bool {
         let updates = self.row.version.as_ref().and_then(|version| version.updates);
         mark.digests[Updated] == self.row.digests[Updated]
-            || mark.as_of.zip(self.row.as_of).is_some_and(|(theirs, ours)| theirs.first == ours.first)
+            || mark.as_of.zip(self.row.as_of).is_some_and(|(theirs, ours)| are_one_time(theirs.first, ours.first))
             || (updates.is_some() && mark.updates == updates && mark.digests[Id] == self.row.digests[Id])
     }
 
@@ -377,6 +377,11 @@ impl Merge<'_> {
             });
         }
     }
+}
+
+/// Whether two times are the same, or a spreadsheet has made one of the other by dropping its seconds.
+fn are_one_time(a: i64, b: i64) -> bool {
+    a == b || a == b - b.rem_euclid(60) || b == a - a.rem_euclid(60)
 }
 
 fn change(field: &str, from: &str, to: &str) -> String {

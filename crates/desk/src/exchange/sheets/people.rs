@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{
-    CAMP, Edit, EntryId, IMPORT_KEY, Kind, MAX_LINKS_ASKED, RecordId, RecordView, SEEN_AT, WITHHELD, WITHHELD_AS,
+    CAMP, Edit, EntryId, IMPORT_KEY, Kind, MAX_LINKS_ASKED, RecordId, RecordView, SAME, SEEN_AT, WITHHELD, WITHHELD_AS,
 };
 use floodline_sheets::{Period, Row, Sheet, any_spelling, comparable, is_a_placeholder, one_line};
 use serde_json::Value;
@@ -22,6 +22,7 @@ use crate::fields::{field, seen, text, values_here};
 use crate::ids::fingerprint;
 use crate::presence::Presence;
 use crate::problem::{Outcome, Problem};
+use crate::seen::Seen;
 use crate::unread::Unread;
 use crate::unscreened::SCREENED;
 
@@ -40,7 +41,7 @@ const UNNAMED: [&str; 4] = ["unknown", "unidentified", "unnamed", "desconocid"];
 
 /// Says that an import has brought a request for "do not disclose", so that the same one does not undo a lifting.
 pub const ASKED_TO_WITHHOLD: &str = "imported/asked";
-/// Each row has three keys to look up.
+/// Most rows have at most three keys to look up.
 pub const ROWS_A_CHECK: usize = MAX_LINKS_ASKED / 3;
 /// An id with this many digits may be a row's number, whatever the other rows have.
 pub const SHORT_NUMBER_DIGITS: usize = 4;
@@ -55,6 +56,8 @@ pub struct Planned {
     decision: Decision,
     /// Its `IMPORT_KEY`, the one that it has if its id is taken the other way, and the one that release 0.2.0 gave it.
     keys: Vec<EntryId>,
+    /// The keys that it would have had with its time written more exactly or less, the likeliest first.
+    respellings: Vec<EntryId>,
     id: String,
     name: String,
     unread: Unread,
@@ -67,8 +70,41 @@ fn digest(fields: &Fields, names: &[&str], line: impl Fn(&str) -> String) -> Str
     fingerprint(texts.iter().map(String::as_str))
 }
 
-/// What two rows must share to be one record.
-fn identity(row: Row, fields: &Fields, tag: &str) -> String {
+/// A row's time as it counts in its `IMPORT_KEY`, which must stay as earlier releases make it.
+fn time_as_written(row: Row) -> String {
+    let text = |date: Period| if date.has_clock { rfc_3339(date.first) } else { date.day.to_string() };
+    rows::recent_date(row, "seen").map(text).unwrap_or_default()
+}
+
+/// A row's time as a spreadsheet may write it back: without its seconds, or without a time of midnight.
+fn time_as_resaved(row: Row) -> String {
+    let to_the_minute = |date: Period| date_text(Period { first: date.first - date.first.rem_euclid(60), ..date });
+    rows::recent_date(row, "seen").map(to_the_minute).unwrap_or_default()
+}
+
+/// Every other time from which a spreadsheet could have made this row's.
+fn times_before_resaving(row: Row) -> Vec<String> {
+    let Some(date) = rows::recent_date(row, "seen").filter(|date| date.first % 60 == 0) else { return Vec::new() };
+    let seconds = if date.last - date.first > 60 { 0..1 } else { 1..60 };
+    seconds.map(|second| rfc_3339(date.first + second)).collect()
+}
+
+fn key(identity: &str, nth: u32) -> String {
+    fingerprint(["row", identity, &nth.to_string()])
+}
+
+/// The key of the next of a file's rows that have this identity.
+fn next_key(identity: String, alike: &mut BTreeMap<String, u32>) -> String {
+    key(&identity, *alike.entry(identity.clone()).and_modify(|nth| *nth += 1).or_default())
+}
+
+/// What two rows must share to be one record. `time` stands for the row's `SEEN_AT`.
+fn identity(row: Row, fields: &Fields, tag: &str, time: &str) -> String {
+    let mut fields = std::borrow::Cow::Borrowed(fields);
+    if fields.get(SEEN_AT).is_some_and(|own| own != time) {
+        fields.to_mut().insert(SEEN_AT.into(), time.into());
+    }
+    let fields = &*fields;
     // An age that comes from a date of birth changes every year.
     let born = row.date("born").filter(|_| row.text("age").is_empty());
     let age = born.map_or_else(|| digest(fields, &["age"], str::to_owned), |born| born.day.to_string());
@@ -93,7 +129,7 @@ pub fn plan<'a>(
     now: i64,
 ) -> impl Iterator<Item = Planned> + 'a {
     let mut alike: [BTreeMap<String, u32>; 3] = Default::default();
-    let digits = row_number_digits(sheet);
+    let (digits, mut alike_if_resaved) = (row_number_digits(sheet), BTreeMap::new());
     sheet.rows().zip(literal.rows()).map(move |(row, literal)| {
         let (mut fields, what) = match row.flaw().map_or_else(|| record(row, options, now), |it| Err(wording::flaw(it)))
         {
@@ -102,6 +138,7 @@ pub fn plan<'a>(
                 return Planned {
                     decision: Decision::left_out(row.line(), reason),
                     keys: Vec::new(),
+                    respellings: Vec::new(),
                     id: String::new(),
                     name: String::new(),
                     unread: Unread::default(),
@@ -112,17 +149,25 @@ pub fn plan<'a>(
         let tag = if has_row_number(row, digits) { "" } else { id };
         let other_tag = if tag.is_empty() || id.parse::<f64>().is_err() { id } else { "" };
         let literal_tag = Some(literal.text("id")).filter(|id| id.parse::<f64>().is_err()).unwrap_or_default();
-        let former = record(literal, options, now).ok().map(|(fields, _)| identity(literal, &fields, literal_tag));
-        let identities = [tag, other_tag].map(|tag| identity(row, &fields, tag)).into_iter().chain(former);
-        let key = |(identity, alike): (String, &mut BTreeMap<String, u32>)| {
-            let nth = alike.entry(identity.clone()).and_modify(|nth| *nth += 1).or_default();
-            fingerprint(["row", &identity, &nth.to_string()])
-        };
-        let keys: Vec<_> = identities.zip(&mut alike).map(key).collect();
+        let former = record(literal, options, now)
+            .ok()
+            .map(|(fields, _)| identity(literal, &fields, literal_tag, &time_as_written(literal)));
+        let (written, resaved) = (time_as_written(row), time_as_resaved(row));
+        let identities = [tag, other_tag].map(|tag| identity(row, &fields, tag, &written)).into_iter().chain(former);
+        let keys: Vec<_> = identities.zip(&mut alike).map(|(identity, alike)| next_key(identity, alike)).collect();
+        let alias =
+            (resaved != written).then(|| next_key(identity(row, &fields, tag, &resaved), &mut alike_if_resaved));
+        let alias = alias.map(|key| EntryId::imported_as(&key));
+        // Release 0.3.0 wrote no alias, so its rows are found only by trying each second. That is worth it for the dead.
+        let earlier = if fields["status"] == "dead" { times_before_resaving(row) } else { Vec::new() };
+        let earlier = earlier.iter().map(|time| EntryId::imported_as(&key(&identity(row, &fields, tag, time), 0)));
+        let respellings = alias.iter().cloned().chain(earlier).collect();
         let mark = format!("{IMPORTED}/{}", &digest(&fields, &DETAILS, str::to_owned)[..8]);
         fields.extend([(IMPORT_KEY.into(), keys[0].clone().into()), (mark, SCREENED.into())]);
         fields.extend(rows::is_withheld(row).then(|| (ASKED_TO_WITHHOLD.into(), true.into())));
+        fields.extend(alias.map(|alias| (format!("{SAME}{alias}"), true.into())));
         date_by_death(row, &mut fields, now);
+        fields.extend(Seen::zone_note(&fields));
         let kind = if fields["status"] == "missing" { Kind::Person } else { Kind::Sighting };
         let what = [what].into_iter().chain(details(&fields)).collect::<Vec<_>>().join("; ");
         let (name, write) = (text(&fields["name"]), Some(Write::Create(kind, fields)));
@@ -131,6 +176,7 @@ pub fn plan<'a>(
             name,
             unread: reader.unread(row),
             keys: keys.iter().map(|key| EntryId::imported_as(key)).collect(),
+            respellings,
             id: id.into(),
         }
     })
@@ -262,16 +308,17 @@ fn date_text(date: Period) -> String {
     if date.last - date.first > 60 { date.day.to_string() } else { rfc_3339(date.first) }
 }
 
-/// Dates a row by its death, if that is after `seen`, which becomes a note. The row's keys and mark are made before this,
+/// Dates a row by its death, unless `seen` is as late. An earlier `seen` becomes a note. The row's keys and mark are made before this,
 /// so that they are those of earlier releases.
 fn date_by_death(row: Row, fields: &mut Fields, now: i64) {
     let death = stay::died(row, None, now).ok().flatten().filter(|it| it.presence == Presence::Dead);
     if let Some(died) = death.and_then(|it| it.date)
-        && rows::recent_date(row, "seen").is_some_and(|seen| seen.last < died.last)
+        && rows::recent_date(row, "seen").is_none_or(|seen| seen.last < died.last)
+        && fields.insert(SEEN_AT.into(), date_text(died).into()).is_some()
     {
         let notes =
             format!("{}\nseen: {}", fields.get("text").map(text).unwrap_or_default(), one_line(row.text("seen")));
-        fields.extend([(SEEN_AT.into(), date_text(died).into()), ("text".into(), notes.trim().into())]);
+        fields.insert("text".into(), notes.trim().into());
     }
 }
 
@@ -338,15 +385,14 @@ pub async fn check(
     claimed: &mut BTreeSet<RecordId>,
     options: &Options,
 ) -> Outcome<Vec<Decision>> {
-    let keys: BTreeSet<_> = rows.iter().flat_map(|row| row.keys.clone()).collect();
-    let links = device.links(keys.into_iter().collect()).await?;
-    if links.cut_short {
-        return Err(Problem::no_answer());
-    }
-    let (imported, mut checked): (BTreeMap<_, _>, _) = (links.pairs.into_iter().rev().collect(), Vec::new());
-    for Planned { decision, keys, id, name, unread } in rows {
-        let mut records = keys.iter().filter_map(|key| imported.get(key)).map(|entry| entry.record);
-        let view = match records.find(|record| !claimed.contains(record)) {
+    let (mut imported, mut checked) = (BTreeMap::new(), Vec::new());
+    look_up(device, rows.iter().flat_map(|row| row.keys.clone()).collect(), &mut imported).await?;
+    let new = rows.iter().filter(|row| !row.keys.iter().any(|key| imported.contains_key(key)));
+    look_up(device, new.flat_map(|row| row.respellings.clone()).collect(), &mut imported).await?;
+    for Planned { decision, keys, respellings, id, name, unread } in rows {
+        let records = keys.iter().chain(&respellings).filter_map(|key| imported.get(key)).flatten();
+        let unclaimed = records.copied().find(|record| !claimed.contains(record));
+        let view = match unclaimed {
             Some(record) => match device.read_unless_erased(&record.into()).await {
                 Err(problem) if problem.is_erased() => {
                     claimed.insert(record);
@@ -376,6 +422,22 @@ pub async fn check(
         checked.push(Decision { waits: waits.map(|unread| (name, unread)), ..decision });
     }
     Ok(checked)
+}
+
+/// Adds the records that have each of these keys, as its own or as an alias.
+async fn look_up(
+    device: &Device,
+    keys: BTreeSet<EntryId>,
+    imported: &mut BTreeMap<EntryId, Vec<RecordId>>,
+) -> Outcome<()> {
+    for keys in Vec::from_iter(keys).chunks(MAX_LINKS_ASKED) {
+        let links = device.links(keys.to_vec()).await?;
+        if links.cut_short {
+            return Err(Problem::no_answer());
+        }
+        links.pairs.into_iter().for_each(|(key, entry)| imported.entry(key).or_default().push(entry.record));
+    }
+    Ok(())
 }
 
 fn has_other_tag(view: &RecordView, id: &str) -> bool {

@@ -213,5 +213,5 @@ impl<'a> Stored<'a> {
 pub fn date_of_row(view: &RecordView, id: &EntryId, by: UpdateId) -> Option<crate::Seen> {
     let values = fields_under(view, id.mark(IMPORTED)).flat_map(|(field, all)| all.iter().map(move |it| (field, it)));
     let as_of = values.filter(|(_, it)| it.by == Some(by)).find_map(|(field, it)| Mark::read(field, it)?.as_of)?;
-    Some(crate::Seen { from: as_of.first, until: as_of.last })
+    Some(crate::Seen::between(as_of.first, as_of.last))
 }
