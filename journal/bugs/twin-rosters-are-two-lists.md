@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** The tiles, the page and the printed list show the records that share an import key and a place as one roster.
 
-**Cost and limits.** Renaming the roster renames one record. The guests who were added to the other then have a roster under the old name, until that is renamed too.
+That left a second fault: renaming the roster renamed one record, and the guests who were added to the other then had a roster under the old name. The form now renames every record that its page shows as that roster.
 
-**Test.** `a_roster_that_two_shelters_imported_is_one_though_each_has_added_a_guest` in `crates/lab/tests/desk/twins.rs`. `a_guests_twin_does_not_outlive_a_correction_or_a_check_out` now expects each guest once on each of the two pages, where it was once on both together.
+**Cost and limits.** A rename is one write for each copy. A copy that reaches the shelter only afterwards has a name that nobody here has seen, and is listed under that name.
+
+**Test.** `renaming_a_roster_that_two_shelters_imported_renames_both_copies` and `a_roster_that_two_shelters_imported_is_one_though_each_has_added_a_guest` in `crates/lab/tests/desk/twins.rs`. `a_guests_twin_does_not_outlive_a_correction_or_a_check_out` now expects each guest once on each of the two pages, where it was once on both together.

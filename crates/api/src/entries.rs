@@ -23,7 +23,8 @@ pub const WITHHELD_AS: &str = "withheld/as";
 pub const LEFT_AS: &str = "left-as";
 /// Followed by another entry's id: whether that entry is the same person.
 pub const SAME: &str = "same/";
-/// Followed by the message's id: a list that holds its text. Each camp that it is for has a copy, on one of its entries.
+/// Followed by the message's id, a slash and the entry from whose page it was sent: a list that holds its text. Each camp
+/// that it is for has a copy, on one of its entries. Releases up to 0.3.0 wrote only the id.
 pub const MESSAGE: &str = "message/";
 /// Followed by the update that wrote a message or a verdict: the name of a camp whose staff have read it.
 pub const READ: &str = "read/";
@@ -84,6 +85,11 @@ impl EntryId {
         Self { record: NO_RECORD, guest: Some(key.into()) }
     }
 
+    /// Stands for the guests who have this one's id on any roster, as copies of one imported row have.
+    pub fn on_any_roster(&self) -> Option<Self> {
+        self.guest_field().map(|guest| Self::imported_as(&guest))
+    }
+
     pub fn is_a_key(&self) -> bool {
         self.record == NO_RECORD
     }
@@ -102,6 +108,12 @@ impl EntryId {
             let (prefix, other) = field.split_at(at + SAME.len());
             Some((Self::with_mark(record, prefix, SAME)?, other.parse().ok()?))
         })
+    }
+
+    /// The entry from whose page a message was sent, if this field of any record holds a message that says so.
+    pub fn sending(field: &str) -> Option<Self> {
+        let mark = field.strip_prefix(OF_GUEST).map_or(Some(field), |rest| Some(rest.split_once('/')?.1))?;
+        mark.strip_prefix(MESSAGE)?.split_once('/')?.1.parse().ok()
     }
 
     pub fn guest_field(&self) -> Option<String> {

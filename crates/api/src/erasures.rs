@@ -125,14 +125,14 @@ pub struct ErasedEntry {
     pub names: Vec<String>,
 }
 
-/// A record that was logged or imported as an erased person's, and that no erasure names. It is hidden too, but is
+/// An entry that was logged or imported as an erased person's, and that no erasure names. It is hidden too, but is
 /// destroyed only by an erasure of its own.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Straggler {
     #[schema(value_type = Entry)]
     pub entry: EntryId,
     pub names: Vec<String>,
-    /// The erased entry that it was logged as. Setting its field `same/OF` to false shows it again.
+    /// The erased entry, or the other straggler, that it was made as. Setting its field `same/OF` to false shows it again.
     #[schema(value_type = String)]
     pub of: EntryId,
 }
@@ -152,6 +152,9 @@ pub struct Erasure {
     /// The fleet's key made that confirmation.
     pub by_fleet_key: bool,
     pub undone: Option<ErasureAct>,
+    /// It has been undone, but another erasure hides some of its entries.
+    #[serde(default)]
+    pub still_hidden: bool,
     /// Why this device cannot confirm it now, unless it can.
     pub cannot_confirm: Option<String>,
 }

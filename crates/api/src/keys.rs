@@ -36,6 +36,15 @@ impl KeyPrefix {
     }
 }
 
+/// 96 bits that stand for these parts, as text.
+pub fn fingerprint<'a>(parts: impl IntoIterator<Item = &'a str>) -> String {
+    let mut hasher = blake3::Hasher::new();
+    for part in parts {
+        hasher.update(&(part.len() as u64).to_le_bytes()).update(part.as_bytes());
+    }
+    hasher.finalize().to_hex()[..24].to_owned()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

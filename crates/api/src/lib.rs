@@ -3,6 +3,7 @@
 
 mod access;
 mod accounts;
+mod copies;
 mod description;
 mod entries;
 mod erasures;
@@ -11,15 +12,18 @@ mod health;
 mod keys;
 mod lists;
 mod overview;
+mod people;
 mod places;
 mod reply;
 mod request;
+pub mod rows;
 pub mod schema;
 mod status;
 mod time;
 
 pub use access::*;
 pub use accounts::*;
+pub use copies::*;
 pub use description::*;
 pub use entries::*;
 pub use erasures::*;
@@ -32,6 +36,7 @@ pub use health::*;
 pub use keys::*;
 pub use lists::*;
 pub use overview::*;
+pub use people::*;
 pub use places::*;
 pub use reply::*;
 pub use request::*;

@@ -219,9 +219,12 @@ pub struct RecordView {
     /// The values that those guests had when they checked out. Of a long value only the name is kept, with an age of "?".
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub left_as: BTreeMap<String, Vec<Value>>,
-    /// The fields of guests who have been erased, each with hashes of their names, by which an import leaves them out.
+    /// The fields of guests who have been erased, each with hashes of their names and rows, by which an import leaves them out.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub erased: BTreeMap<String, BTreeSet<String>>,
+    /// An erasure hides the whole record. Only the reply to `Request::Unscreened` has such a view.
+    #[serde(skip)]
+    pub is_erased: bool,
     /// The updates that stand in for the record's create, if that has been written again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Id>)]
@@ -249,6 +252,24 @@ impl RecordView {
     /// Whether an update is the record's create, or stands in for it.
     pub fn is_create(&self, update: UpdateId) -> bool {
         update == self.id || self.created_again.contains(&update)
+    }
+
+    /// Whether an erasure hides this entry of the record.
+    pub fn has_erased(&self, entry: &crate::EntryId) -> bool {
+        self.is_erased || entry.guest_field().is_some_and(|guest| self.erased.contains_key(&guest))
+    }
+
+    /// Whether a roster has or had the guest in this field.
+    pub fn has_guest(&self, field: &str) -> bool {
+        self.fields.contains_key(field)
+            || self.departed.contains_key(field)
+            || self.pending.iter().any(|it| it == field)
+    }
+
+    /// Every guest that a roster has or had.
+    pub fn guests_ever(&self) -> BTreeSet<crate::EntryId> {
+        let fields = self.fields.keys().chain(self.departed.keys()).chain(&self.pending);
+        fields.filter(|field| field.starts_with(GUEST)).map(|field| crate::EntryId::of_field(self.id, field)).collect()
     }
 
     /// How many a roster has, counting those whose details are `pending`.

@@ -65,6 +65,10 @@ pub enum Request {
     Erasures,
     /// At a shelter: order, undo or confirm an erasure. Answered by `Erasure`.
     Erasure(crate::ErasureRuling),
+    /// A `Read`, a `List` or `Links` whose reply keeps what erasures hide, and flags it in `RecordView::is_erased` and
+    /// `RecordView::erased`. It lets the desk work out people and marks before it hides anybody. The HTTP API has no
+    /// route for it.
+    Unscreened(Box<Request>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -99,6 +99,9 @@ fn describe(erasure: &Erasure) -> String {
             format!("Erasure {id} is confirmed, and becomes final when a vehicle or another shelter hears of that.\n")
         }
         ErasureState::Final => format!("Erasure {id} is final.\n"),
+        ErasureState::Undone if erasure.still_hidden => {
+            format!("Erasure {id} has been undone, but another erasure still hides some of these.\n")
+        }
         ErasureState::Undone => format!("Erasure {id} has been undone.\n"),
     };
     text += &rows(&erasure.entries);
@@ -113,6 +116,9 @@ fn describe(erasure: &Erasure) -> String {
         let by = if staff.is_empty() { String::new() } else { format!(" by {staff}") };
         let age = span(wall_clock().0.saturating_sub(*at).max(0) as u64);
         text += &format!("{step}{by} at {device}{}, {age} ago.\n", if *revoked { " (since revoked)" } else { "" });
+    }
+    if let Some(why) = erasure.cannot_confirm.as_ref().filter(|_| erasure.state == ErasureState::Ordered) {
+        text += &format!("It cannot be confirmed here: {why}.\n");
     }
     if !erasure.stragglers.is_empty() {
         text += "These were also logged as this person, and are only hidden. `floodline erase --only` erases them:\n";

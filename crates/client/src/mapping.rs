@@ -47,6 +47,8 @@ impl Call {
             Request::Erasure(ErasureRuling::Confirm(id, confirm)) => {
                 ("POST", format!("erasures/{id}/confirm"), json(confirm))
             }
+            // The HTTP API screens every reply.
+            Request::Unscreened(request) => return Self::of(request),
             Request::Overview => ("GET", "overview".into(), Vec::new()),
             Request::Locate(locate) => ("POST", "positions".into(), json(locate)),
             Request::Status => ("GET", "status".into(), Vec::new()),
@@ -80,6 +82,7 @@ pub fn decode(request: &Request, body: &[u8]) -> Result<Response, ClientError> {
             Request::Marks { .. } => Reply::Marks(from_slice(body)?),
             Request::Erasures => Reply::Erasures(from_slice(body)?),
             Request::Erasure(_) => Reply::Erasure(from_slice(body)?),
+            Request::Unscreened(request) => return decode(request, body),
             Request::Overview => Reply::Overview(from_slice(body)?),
             Request::AcceptMarks | Request::Locate(_) => Reply::Done,
             Request::Stage(_) => {

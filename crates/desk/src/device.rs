@@ -92,6 +92,7 @@ pub struct Device {
     pub keyless: Arc<Keyless>,
     /// The member of staff whom the history of a person names for these writes.
     pub author: Option<String>,
+    is_screened: bool,
 }
 
 macro_rules! ask {
@@ -107,12 +108,18 @@ macro_rules! ask {
 impl Device {
     pub(crate) fn new(handle: Handle) -> Self {
         let (session, known_marks, marked_names, keyless) = Default::default();
-        Self { handle, session, known_marks, marked_names, keyless, author: None }
+        Self { handle, session, known_marks, marked_names, keyless, author: None, is_screened: true }
     }
 
     /// The same device, for somebody who has been shown nothing yet.
     pub(crate) fn new_session(&self) -> Self {
         Self { session: Arc::default(), author: None, ..self.clone() }
+    }
+
+    /// The same visitor's device, whose reads, lists and links keep what erasures hide. Ask `RecordView::has_erased` before
+    /// showing anything from it.
+    pub(crate) fn unscreened(&self) -> Self {
+        Self { is_screened: false, ..self.clone() }
     }
 
     pub fn session(&self) -> MutexGuard<'_, Option<Session>> {
@@ -121,6 +128,12 @@ impl Device {
 
     async fn request(&self, request: Request) -> Outcome<Result<Reply, Refusal>> {
         let session = self.session().clone();
+        let request = match request {
+            Request::Read(_) | Request::List(_) | Request::Links(_) if !self.is_screened => {
+                Request::Unscreened(Box::new(request))
+            }
+            request => request,
+        };
         let response = self.handle.request(request, session).await?;
         if response.result.is_ok() {
             *self.session() = Some(response.session);
@@ -198,9 +211,8 @@ impl Device {
     /// As `read`, for an entry's record, but it fails if the entry has been erased.
     pub async fn read_unless_erased(&self, entry: &EntryId) -> Outcome<Option<RecordView>> {
         let reading: Outcome<Reading> = ask!(self, Request::Read(entry.record), Reading);
-        let is_erased_guest = |view: &RecordView| entry.guest_field().is_some_and(|it| view.erased.contains_key(&it));
         match reading? {
-            reading if reading == Reading::Erased || reading.view().is_some_and(is_erased_guest) => {
+            reading if reading == Reading::Erased || reading.view().is_some_and(|view| view.has_erased(entry)) => {
                 Err(Refusal::Erased.into())
             }
             reading => Ok(reading.view().cloned()),

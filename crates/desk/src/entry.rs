@@ -5,16 +5,17 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{
-    ALIAS, DeviceId, GUEST, Hit, Kind, LEFT_AS, LeftAs, Place, RecordId, RecordView, Stamp, UpdateId, ValueView,
-    WITHHELD_AS, is_explicit_false,
+    ALIAS, DeviceId, GUEST, Hit, Kind, LEFT_AS, LeftAs, MESSAGE, Place, RecordId, RecordView, Stamp, Ties, UpdateId,
+    ValueView, WITHHELD_AS,
 };
-pub use floodline_api::{DATED, EntryId, KEPT, SAME, SINCE, SOURCE_DATE, WITHHELD};
+pub use floodline_api::{DATED, EntryId, KEPT, Link, SAME, SINCE, SOURCE_DATE, Verdict, WITHHELD};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::age::Age;
 use crate::appearance::{Appearance, is_unaccompanied};
 use crate::cases::history::author;
+use crate::exchange::TwinGuest;
 use crate::fields::{distinct, is_disputed, says_where, text};
 use crate::imported::{
     AS_FILED, BORN, FOREIGN_REST, FOREIGN_SEEN, Imported, as_last_imported, has_copied_expiry, imports_of,
@@ -52,28 +53,6 @@ pub enum Source {
     Report,
     Sighting,
     Guest,
-}
-
-/// What one entry's record says of whether another entry is the same person.
-#[derive(Clone, Debug, Default)]
-pub struct Link {
-    /// The entry was logged as an answer to the other. Any verdict overrules that.
-    pub is_answer: bool,
-    pub says_same: bool,
-    pub says_different: bool,
-    /// Some of it was written by a handheld, or by a device that has been revoked.
-    pub is_untrusted: bool,
-    /// The updates that a new verdict must name as seen, to take the place of these.
-    pub seen: Vec<UpdateId>,
-}
-
-/// What the two records of a pair of entries say together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    Same,
-    Different,
-    /// People have said both. The two stay apart until somebody settles it.
-    Disputed,
 }
 
 #[derive(Clone, Debug)]
@@ -155,6 +134,14 @@ pub struct Entry {
     /// Its age and sex are as they were first logged, or as a shelter has corrected them.
     pub has_trusted_traits: bool,
     pub links: BTreeMap<EntryId, Link>,
+    /// How a guest stands to the other copies of their row. Only a `Graph` fills it in.
+    pub twin: TwinGuest,
+    /// A verdict or a message has been written on it.
+    pub has_casework: bool,
+    /// An erasure hides it. It still counts in working out people and marks, and a `Graph` gives it for nothing else.
+    pub is_erased: bool,
+    /// Its record has no field of it, as after a final erasure.
+    pub is_stripped: bool,
     /// None of its verdicts is still on its way.
     pub has_every_verdict: bool,
     pub imported: Option<Imported>,
@@ -190,33 +177,14 @@ fn undisputed(texts: impl Iterator<Item = String>) -> String {
     if all.len() == 1 { all.remove(0) } else { String::new() }
 }
 
-fn links(id: &EntryId, view: &RecordView) -> BTreeMap<EntryId, Link> {
-    let mut links = BTreeMap::<EntryId, Link>::new();
-    if let Some(about) = view.about.filter(|_| id.guest.is_none()) {
-        links.entry(about.into()).or_default().is_answer = true;
-    }
-    let prefix = id.mark(SAME);
-    for (field, values) in view.fields.range(prefix.clone()..).take_while(|(field, _)| field.starts_with(&prefix)) {
-        let Ok(other) = field[prefix.len()..].parse() else { continue };
-        let link = links.entry(other).or_default();
-        for value in values {
-            let is_true = value.value == true || value.value == "true";
-            let is_created = value.by.is_some_and(|by| view.is_create(by));
-            link.is_answer |= is_true && is_created;
-            link.says_same |= is_true && !is_created;
-            link.says_different |= is_explicit_false(&value.value);
-            link.is_untrusted |= !value.by_shelter;
-            link.seen.extend(value.by);
-        }
-    }
-    links.remove(id);
-    links
+fn has_field_under(view: &RecordView, prefix: &str) -> bool {
+    view.fields.range(prefix.to_owned()..).next().is_some_and(|(field, _)| field.starts_with(prefix))
 }
 
 impl Entry {
-    /// Nothing if the record names no such person, or has expired.
+    /// Nothing if the record names no such person, or the entry has expired or been erased.
     pub fn new(id: EntryId, view: &RecordView, now: i64) -> Option<Self> {
-        Self::even_if_expired(id, view, now).filter(|entry| !entry.expired)
+        Self::even_if_expired(id, view, now).filter(|entry| !entry.expired && !entry.is_erased)
     }
 
     /// An expired entry is never shown, but its mark of "do not disclose" still protects its person.
@@ -277,7 +245,12 @@ impl Entry {
             revoked: own_values.into_iter().any(|value| value.revoked),
             mark: view.withheld.get(&mark).cloned().or_else(|| view.pending.contains(&mark).then(Vec::new)),
             has_trusted_traits: false,
-            links: links(&id, view),
+            links: Link::all_of(&id, view),
+            twin: TwinGuest::default(),
+            has_casework: [MESSAGE, SAME].iter().any(|prefix| has_field_under(view, &id.mark(prefix))),
+            is_erased: view.has_erased(&id),
+            is_stripped: !has_field_under(view, &own_marks)
+                && guest.as_ref().is_none_or(|guest| !view.has_guest(guest)),
             has_every_verdict: view.kind.is_some()
                 && !view.pending.iter().any(|field| field.starts_with(&id.mark(SAME))),
             imported: Imported::of(view).filter(|_| guest.is_none()),
@@ -552,36 +525,24 @@ impl Entry {
         self.mark.is_some()
     }
 
+    pub fn ties(&self) -> Ties<'_> {
+        Ties {
+            id: &self.id,
+            is_report: self.source == Source::Report,
+            links: &self.links,
+            import_key: self.imported.as_ref().map(|it| &*it.key),
+            copy_of: self.imported.as_ref().and_then(|it| it.copy_of.as_ref()),
+        }
+    }
+
     /// What this entry's record and the other's say of the two.
     pub fn links_with<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Link> + Clone {
-        // An imported note names a duplicate of its person by their key, since they may be imported after it.
-        let by_key = |from: &'a Self, to: &Self| {
-            let key = to.imported.as_ref().filter(|_| from.imported.is_some())?;
-            from.links.get(&EntryId::imported_as(&key.key))
-        };
-        [self.links.get(&other.id), other.links.get(&self.id), by_key(self, other), by_key(other, self)]
-            .into_iter()
-            .flatten()
+        self.ties().links_with(other.ties())
     }
 
     /// Whether these two are the same person, if anybody has said.
     pub fn verdict_on(&self, other: &Self) -> Option<Verdict> {
-        let any = |says: fn(&Link) -> bool| self.links_with(other).any(says);
-        match (any(|link| link.says_same), any(|link| link.says_different)) {
-            (true, true) => Some(Verdict::Disputed),
-            (false, true) => Some(Verdict::Different),
-            (true, false) => Some(Verdict::Same),
-            (false, false) => (any(|link| link.is_answer) || self.is_twin_of(other) || self.shares_a_key_with(other))
-                .then_some(Verdict::Same),
-        }
-    }
-
-    /// Whether two desks that were apart made these from one visitor's draft.
-    pub fn shares_a_key_with(&self, other: &Self) -> bool {
-        let is_shared = |(id, link): (&EntryId, &Link)| {
-            id.is_a_key() && link.is_answer && other.links.get(id).is_some_and(|theirs| theirs.is_answer)
-        };
-        self.id != other.id && self.imported.is_none() && other.imported.is_none() && self.links.iter().any(is_shared)
+        self.ties().verdict_on(other.ties())
     }
 
     /// Whether nobody has changed its status or its place.

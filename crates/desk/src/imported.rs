@@ -7,10 +7,11 @@
 use std::borrow::Cow;
 use std::cmp::{Ordering, Reverse};
 
+pub use floodline_api::COPY_OF;
 use floodline_api::{EntryId, IMPORT_KEY, Kind, RESTORED, RecordView, UpdateId, ValueView};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{EXPIRES, Entry, SOURCE_DATE, first_writer, instant};
+use crate::entry::{EXPIRES, Entry, SOURCE_DATE, Source, first_writer, instant};
 use crate::fields::field;
 use crate::tray::SAME_TIME_WITHIN_S;
 
@@ -18,8 +19,6 @@ use crate::tray::SAME_TIME_WITHIN_S;
 pub const LATEST_DATE: &str = "pfif/date";
 /// For what a Floodline desk exported: when anything about the person had last changed, in seconds since 1970.
 pub const REVISED: &str = "pfif/revised";
-/// A list that holds the id of the entry that this is a copy of.
-pub const COPY_OF: &str = "pfif/copy";
 /// For what a shelter exported: its `Edition`.
 pub const EDITION: &str = "pfif/edition";
 /// Stands for the last version of a note that brought other news. The first version has none.
@@ -220,8 +219,7 @@ fn is_only_by(view: &RecordView, field: &str, updates: &[UpdateId]) -> bool {
 
 impl Entry {
     pub fn is_twin_of(&self, other: &Self) -> bool {
-        let keys = self.imported.as_ref().zip(other.imported.as_ref());
-        self.id != other.id && self.source == other.source && keys.is_some_and(|(ours, theirs)| ours.key == theirs.key)
+        self.ties().is_twin_of(other.ties())
     }
 
     pub fn is_copy_of(&self, other: &Self) -> bool {
@@ -250,7 +248,9 @@ impl Entry {
                 .as_ref()
                 .map(|it| (it.version.time(), it.is_corrected, it.is_edited, Reverse(entry.id.record)))
         };
-        if self.shares_a_key_with(other) {
+        if other.source == Source::Guest {
+            return other.twin.adds_nothing() && !self.twin.adds_nothing() && other.twin.copies.contains(&self.id);
+        } else if self.ties().shares_a_draft_with(other.ties()) {
             // A visitor may have corrected only the day of a sighting.
             let is_of_one_time = other.is_as_filed || self.at.abs_diff(other.at) <= SAME_TIME_WITHIN_S;
             return is_of_one_time

@@ -1,14 +1,16 @@
 //! Which entries are the same person. Nothing is ever merged: entries are only shown together.
 //!
-//! Only a link that somebody has made joins two entries. A like name and age never does.
+//! A `Graph` reads entries, and `floodline_api::People` sorts them into people. Erased entries take part in that like any
+//! others, and are hidden afterwards, so that erasing somebody changes nothing about anybody else.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, PoisonError};
 
-use floodline_api::{MAX_LINKS_ASKED, MAX_LINKS_LISTED, RecordId, RecordView, UpdateId, Written};
+use floodline_api::{MAX_LINKS_ASKED, MAX_LINKS_LISTED, People, RecordId, RecordView, UpdateId, Written};
 
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, Link, SAME, Source, Verdict, check_in_note};
-use crate::exchange::Twins;
+use crate::exchange::{TwinGuest, Twins};
 use crate::fields::setting;
 use crate::imported::Imported;
 use crate::news::Person;
@@ -22,8 +24,15 @@ const MAX_FOLLOWED: (usize, usize) = (5000, 100);
 /// Some entries, and all that they are linked to by any route, whichever record the link is written on.
 pub struct Graph {
     now: i64,
-    /// Expired entries are here too. Nothing stands for one that is linked to, and is not available on this device.
+    /// Expired and erased entries are here too. Nothing stands for one that is linked to, and is not available on this device.
     entries: BTreeMap<EntryId, Option<Entry>>,
+    /// The imported entries that have expired, by their keys. Only these can withdraw a twin.
+    withdrawn: BTreeMap<String, BTreeSet<EntryId>>,
+    /// The guests who have twins, on the rosters that have been looked into.
+    twins: BTreeMap<EntryId, TwinGuest>,
+    rosters: BTreeSet<RecordId>,
+    /// The people who have been worked out since the graph last changed, under each of their entries.
+    people: Mutex<BTreeMap<EntryId, Arc<Person>>>,
     /// What each entry has ever been linked to. An entry that is missing here has not been looked into.
     neighbours: BTreeMap<EntryId, BTreeSet<EntryId>>,
     /// Some links could not be followed, so there may be entries that this lacks.
@@ -32,7 +41,8 @@ pub struct Graph {
 
 impl Graph {
     pub fn new(now: i64) -> Self {
-        Self { now, entries: BTreeMap::new(), neighbours: BTreeMap::new(), cut_short: false }
+        let (entries, withdrawn, twins, rosters, people, neighbours) = Default::default();
+        Self { now, entries, withdrawn, twins, rosters, people, neighbours, cut_short: false }
     }
 
     #[cfg(test)]
@@ -49,7 +59,7 @@ impl Graph {
     /// Adds these entries, and follows their links. Many at once take no more requests than one, unless they have links.
     pub async fn add(&mut self, device: &Device, entries: Vec<Entry>) -> Outcome<()> {
         let ids = entries.iter().map(|entry| entry.id.clone()).collect();
-        self.entries.extend(entries.into_iter().map(|entry| (entry.id.clone(), Some(entry))));
+        entries.into_iter().for_each(|entry| self.insert(entry));
         self.look_up(device, ids).await
     }
 
@@ -57,26 +67,55 @@ impl Graph {
     pub async fn add_new(&mut self, device: &Device, entries: impl IntoIterator<Item = &Entry>) -> Outcome<()> {
         let mut ids = BTreeSet::new();
         for entry in entries {
-            self.entries.entry(entry.id.clone()).or_default().get_or_insert_with(|| entry.clone());
+            if self.known(&entry.id).is_none() {
+                self.insert(entry.clone());
+            }
             ids.insert(entry.id.clone());
         }
         self.look_up(device, ids).await
     }
 
+    fn insert(&mut self, mut entry: Entry) {
+        if let Some(twin) = self.twins.get(&entry.id) {
+            twin.copies.iter().for_each(|copy| entry.links.entry(copy.clone()).or_default().is_copy = true);
+            entry.twin = twin.clone();
+        }
+        if let Some(imported) = entry.imported.as_ref().filter(|_| entry.expired) {
+            self.withdrawn.entry(imported.key.clone()).or_default().insert(entry.id.clone());
+        }
+        self.entries.insert(entry.id.clone(), Some(entry));
+        self.forget_people();
+    }
+
+    fn forget_people(&mut self) {
+        self.people.get_mut().unwrap_or_else(PoisonError::into_inner).clear();
+    }
+
+    fn note_twins(&mut self, twins: BTreeMap<EntryId, TwinGuest>) {
+        for (guest, twin) in twins {
+            self.rosters.insert(guest.record);
+            self.twins.insert(guest.clone(), twin);
+            self.entries.get_mut(&guest).and_then(Option::take).into_iter().for_each(|entry| self.insert(entry));
+        }
+    }
+
     /// As `add`, for entries that have not been read yet.
     pub async fn look_up(&mut self, device: &Device, mut next: BTreeSet<EntryId>) -> Outcome<()> {
         let most = self.entries.len() + MAX_FOLLOWED.0 + MAX_FOLLOWED.1 * next.len();
+        let device = &device.unscreened();
         loop {
             next.retain(|id| !self.neighbours.contains_key(id));
             if next.is_empty() {
+                self.hide_stragglers(device);
                 return Ok(());
             }
+            self.forget_people();
             let ids: Vec<_> = std::mem::take(&mut next).into_iter().collect();
             self.read(device, ids.iter().collect()).await?;
+            let guests = ids.iter().filter(|id| id.guest.is_some() && !id.is_a_key());
+            let rosters = guests.map(|guest| guest.record).filter(|&roster| self.rosters.insert(roster)).collect();
+            self.note_twins(Twins::of_guests_on(device, rosters).await?);
             let mut found: BTreeMap<_, _> = ids.iter().map(|id| (id.clone(), self.own_links(id))).collect();
-            for (id, twin) in self.link_twin_guests(device, &ids).await? {
-                found.entry(id).or_default().insert(twin);
-            }
             let mut batches: Vec<_> = ids.chunks(MAX_LINKS_ASKED).collect();
             while let Some(batch) = batches.pop() {
                 let links = device.links(batch.to_vec()).await?;
@@ -95,32 +134,29 @@ impl Graph {
             self.read(device, unread.into_iter().take(room).collect()).await?;
             for (id, others) in &found {
                 let followed =
-                    others.iter().filter(|other| self.get(other).is_some() && !self.are_ruled_apart(id, other));
+                    others.iter().filter(|other| self.known(other).is_some() && !self.are_ruled_apart(id, other));
                 next.extend(followed.cloned());
             }
             self.neighbours.extend(found);
         }
     }
 
-    /// Pairs each of these guests with the others that were made from the same row, whatever has become of them since.
-    /// Those that are both listed are one person, as if one had been logged in answer to the other.
-    async fn link_twin_guests(&mut self, device: &Device, ids: &[EntryId]) -> Outcome<Vec<(EntryId, EntryId)>> {
-        let mut pairs = Vec::new();
-        for (id, twin, are_both_listed) in Twins::of_guests(device, ids).await? {
-            if let Some(Some(entry)) = self.entries.get_mut(&id).filter(|_| are_both_listed) {
-                entry.links.entry(twin.clone()).or_default().is_answer = true;
-            }
-            pairs.push((id, twin));
+    /// A shelter has flagged every straggler. Another device may have lacked the entries between one and the erased entry,
+    /// until they were read here.
+    fn hide_stragglers(&mut self, device: &Device) {
+        if device.is_shelter() || !self.entries.values().flatten().any(|entry| entry.is_erased) {
+            return;
         }
-        Ok(pairs)
+        let stragglers = self.sort(self.entries.values().flatten().collect()).stragglers(|id| self.is_erased(id));
+        for id in Vec::from_iter(stragglers.into_keys().cloned()) {
+            self.entries.get_mut(&id).into_iter().flatten().for_each(|entry| entry.is_erased = true);
+            self.forget_people();
+        }
     }
 
     fn own_links(&self, id: &EntryId) -> BTreeSet<EntryId> {
-        let links = self.get(id).into_iter().flat_map(|entry| &entry.links);
-        links
-            .filter(|(other, link)| (link.is_answer || link.says_same) && !other.is_a_key())
-            .map(|(other, _)| other.clone())
-            .collect()
+        let links = self.known(id).into_iter().flat_map(|entry| &entry.links);
+        links.filter(|(other, link)| link.ties() && !other.is_a_key()).map(|(other, _)| other.clone()).collect()
     }
 
     /// `ids` are in order, so the guests of one roster take one read.
@@ -131,22 +167,42 @@ impl Graph {
                 continue;
             }
             if last.as_ref().is_none_or(|(record, _)| *record != id.record) {
-                last = Some((id.record, Twins::read(device, id.record).await?));
+                let (view, twins) = Twins::read_with_twins(device, id.record).await?.unzip();
+                self.note_twins(twins.unwrap_or_default().guests);
+                self.rosters.extend(id.guest.is_some().then_some(id.record));
+                last = Some((id.record, view));
             }
             let view = last.as_ref().and_then(|(_, view)| view.as_ref());
-            self.entries.insert(id.clone(), view.and_then(|view| Entry::even_if_expired(id.clone(), view, self.now)));
+            match view.and_then(|view| Entry::even_if_expired(id.clone(), view, self.now)) {
+                Some(entry) => self.insert(entry),
+                None => _ = self.entries.insert(id.clone(), None),
+            }
         }
         Ok(())
     }
 
-    /// It may have expired.
+    /// It may have expired, but has not been erased.
     pub fn get(&self, id: &EntryId) -> Option<&Entry> {
+        self.known(id).filter(|entry| !entry.is_erased)
+    }
+
+    /// As `get`, but it may have been erased too. It is for deciding what to show of others, and never for showing.
+    pub fn known(&self, id: &EntryId) -> Option<&Entry> {
         self.entries.get(id)?.as_ref()
     }
 
-    /// Nothing if it has expired, or is a note about somebody who has.
+    pub fn is_erased(&self, id: &EntryId) -> bool {
+        self.known(id).is_some_and(|entry| entry.is_erased)
+    }
+
+    /// Nothing if it has been erased, has expired, or is a note about somebody who has expired.
     pub fn shown(&self, id: &EntryId) -> Option<&Entry> {
-        let entry = self.get(id).filter(|entry| !self.has_expired(entry))?;
+        self.current(id).filter(|entry| !entry.is_erased)
+    }
+
+    /// Nothing if it has expired, or is a note about somebody who has.
+    fn current(&self, id: &EntryId) -> Option<&Entry> {
+        let entry = self.known(id).filter(|entry| !self.has_expired(entry))?;
         let mut subjects = self.subject(entry).into_iter().chain(self.filed_under(entry));
         let Some(subject) = subjects.find(|subject| self.has_expired(subject)) else { return Some(entry) };
         // An export that withdraws an entry after a verdict does not withdraw what staff here have logged about it.
@@ -158,20 +214,20 @@ impl Graph {
                 && entry.verdict_on(other) == Some(Verdict::Same)
                 && !entry.is_as_imported()
         };
-        (is_own_news || self.neighbours(id).filter_map(|id| self.get(id)).any(is_confirmed_for)).then_some(entry)
+        (is_own_news || self.tied_to(id).filter_map(|id| self.known(id)).any(is_confirmed_for)).then_some(entry)
     }
 
     /// The entry that this one was logged in answer to, unless a verdict has overruled that.
     fn subject(&self, entry: &Entry) -> Option<&Entry> {
-        self.get(&entry.about?.into()).filter(|subject| entry.verdict_on(subject) == Some(Verdict::Same))
+        self.known(&entry.about?.into()).filter(|subject| entry.verdict_on(subject) == Some(Verdict::Same))
     }
 
     /// The person whom an imported note's file puts it under. It expires with them, whatever staff make of it.
     fn filed_under(&self, note: &Entry) -> Option<&Entry> {
         let key = note.imported.as_ref()?.person_key.as_ref()?;
         let is_its_person = |other: &&Entry| other.imported.as_ref().is_some_and(|it| it.key == *key);
-        self.neighbours(&note.id)
-            .filter_map(|id| self.get(id))
+        self.tied_to(&note.id)
+            .filter_map(|id| self.known(id))
             .filter(is_its_person)
             .max_by_key(|it| it.imported.as_ref().map(|it| it.version.time()))
     }
@@ -181,75 +237,124 @@ impl Graph {
         self.now
     }
 
+    fn withdrawing<'a>(&'a self, entry: &'a Entry) -> impl Iterator<Item = &'a Entry> {
+        let twins = entry.imported.iter().filter_map(|imported| self.withdrawn.get(&imported.key)).flatten();
+        twins.filter_map(|id| self.known(id)).filter(|twin| twin.withdraws(entry))
+    }
+
     fn has_expired(&self, entry: &Entry) -> bool {
-        entry.expired || self.neighbours(&entry.id).filter_map(|id| self.get(id)).any(|twin| twin.withdraws(entry))
+        entry.expired || self.withdrawing(entry).next().is_some()
     }
 
     /// Whether an entry, or a twin that withdraws it, was withdrawn in this way.
     fn is_withdrawn_as(&self, entry: &Entry, way: fn(&Imported) -> bool) -> bool {
-        let twins = self.neighbours(&entry.id).filter_map(|id| self.get(id)).filter(|twin| twin.withdraws(entry));
-        twins.chain([entry]).filter_map(|it| it.imported.as_ref()).any(way)
+        self.withdrawing(entry).chain([entry]).filter_map(|it| it.imported.as_ref()).any(way)
     }
 
-    /// An entry whose links make one person. One that its source has merged into another is hidden, but still joins.
+    /// An entry whose links make one person. One that is erased, or that its source has merged into another, is hidden but
+    /// still joins.
     fn joining(&self, id: &EntryId) -> Option<&Entry> {
         let is_merged = |entry: &Entry| self.is_withdrawn_as(entry, |it| it.is_merged);
         let joins = |it: &&Entry| is_merged(it) || (!self.has_expired(it) && self.subject(it).is_some_and(is_merged));
-        self.shown(id).or_else(|| self.get(id).filter(joins))
+        self.current(id).or_else(|| self.known(id).filter(joins))
     }
 
-    /// The entries that this one is, or once was, directly linked to.
-    pub fn neighbours(&self, id: &EntryId) -> impl Iterator<Item = &EntryId> {
+    fn tied_to(&self, id: &EntryId) -> impl Iterator<Item = &EntryId> {
         self.neighbours.get(id).into_iter().flatten()
+    }
+
+    /// The entries that this one is, or once was, directly linked to, but for those that have been erased.
+    pub fn neighbours(&self, id: &EntryId) -> impl Iterator<Item = &EntryId> {
+        self.tied_to(id).filter(|other| !self.is_erased(other))
     }
 
     /// Whether a shelter has said that these are two people.
     pub fn are_ruled_apart(&self, one: &EntryId, other: &EntryId) -> bool {
-        self.get(one).zip(self.get(other)).is_some_and(|(a, b)| a.trusted_verdict_on(b) == Some(Verdict::Different))
+        self.trusted_verdict(one, other) == Some(Verdict::Different)
+    }
+
+    fn trusted_verdict(&self, one: &EntryId, other: &EntryId) -> Option<Verdict> {
+        self.known(one)?.trusted_verdict_on(self.known(other)?)
     }
 
     fn reach<'a>(&'a self, start: &'a EntryId, joins: impl Fn(&EntryId, &EntryId) -> bool) -> BTreeSet<&'a EntryId> {
         let (mut reached, mut next) = (BTreeSet::from([start]), vec![start]);
         while let Some(id) = next.pop() {
-            next.extend(self.neighbours(id).filter(|other| joins(id, other) && reached.insert(other)));
+            for other in self.tied_to(id) {
+                if !reached.contains(other) && joins(id, other) {
+                    reached.insert(other);
+                    next.push(other);
+                }
+            }
         }
         reached
     }
 
     /// The widest view of who an entry may be: every link that was ever made counts, until a shelter has rejected it.
-    /// Entries that have expired, or are not available here, are among them.
-    pub fn possibly<'a>(&'a self, id: &'a EntryId) -> BTreeSet<&'a EntryId> {
+    /// Entries that have expired, have been erased, or are not available here, are among them.
+    pub fn circle<'a>(&'a self, id: &'a EntryId) -> BTreeSet<&'a EntryId> {
         self.reach(id, |one, other| !self.are_ruled_apart(one, other))
     }
 
-    /// The narrowest view: only the links that shelters have made.
+    /// The `circle` of each of these entries, each circle once.
+    pub fn circles<'a>(&'a self, ids: impl IntoIterator<Item = &'a EntryId>) -> Vec<BTreeSet<&'a EntryId>> {
+        let (mut circles, mut placed) = (Vec::new(), BTreeSet::new());
+        for id in ids {
+            if !placed.contains(id) {
+                let circle = self.circle(id);
+                placed.extend(circle.iter().copied());
+                circles.push(circle);
+            }
+        }
+        circles
+    }
+
+    /// An entry's `circle`, but for the entries that have been erased.
+    pub fn possibly<'a>(&'a self, id: &'a EntryId) -> BTreeSet<&'a EntryId> {
+        self.circle(id).into_iter().filter(|id| !self.is_erased(id)).collect()
+    }
+
+    /// The narrowest view: only the links that shelters have made. Erased entries are among them.
     pub fn certainly<'a>(&'a self, id: &'a EntryId) -> BTreeSet<&'a EntryId> {
-        let verdict = |one: &EntryId, other: &EntryId| self.get(one)?.trusted_verdict_on(self.get(other)?);
-        self.reach(id, |one, other| verdict(one, other) == Some(Verdict::Same))
+        self.reach(id, |one, other| self.trusted_verdict(one, other) == Some(Verdict::Same))
     }
 
     /// The person whose entry this is, unless the entry may not be shown.
-    ///
-    /// Two entries that somebody has called different people are never in one person, by any route. Some link on the
-    /// route then gives way: one that was only logged before one that was judged, and a report's own last.
-    /// If a report has equally good links to both, neither is its person's.
     pub fn person(&self, id: &EntryId) -> Option<Person> {
+        Some(self.whole_person(id)?.with_only(|entry| entry.id == *id || !self.is_idle(entry)))
+    }
+
+    /// Whether this is a spare copy of a guest's row that nobody has used. A person's pages would only repeat themselves.
+    fn is_idle(&self, entry: &Entry) -> bool {
+        let is_a_copy = |other| entry.twin.copies.contains(other);
+        entry.twin.adds_nothing() && !entry.has_casework && self.tied_to(&entry.id).all(is_a_copy)
+    }
+
+    /// With every copy of their rows. Each person is worked out once, however many entries they have.
+    fn whole_person(&self, id: &EntryId) -> Option<Arc<Person>> {
         self.shown(id)?;
-        let shown = self.group(id, Self::joining)?.into_iter().filter_map(|entry| self.shown(&entry.id));
+        let mut people = self.people.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(person) = people.get(id) {
+            return Some(person.clone());
+        }
+        let shown = self.group(id, Self::joining).into_iter().filter_map(|entry| self.shown(&entry.id));
         let own = BTreeMap::from_iter(shown.map(|entry| (&entry.id, entry)));
         let mut person = Person::new(own.values().copied().cloned().collect(), self.now);
         person.is_contested = own.values().any(|entry| {
             let left_out = self.neighbours(&entry.id).filter(|id| !own.contains_key(id));
             left_out.filter_map(|id| self.shown(id)).any(|other| self.is_contested(entry, other, &person))
         });
+        let person = Arc::new(person);
+        people.extend(own.into_keys().map(|id| (id.clone(), person.clone())));
         Some(person)
     }
 
     /// Whether staff have yet to settle a link from one of a person's entries to one that is not theirs.
     /// A "Not them" on the person's report settles any link but another report's.
     fn is_contested(&self, own: &Entry, other: &Entry, person: &Person) -> bool {
-        let twins = self.neighbours(&other.id).filter_map(|id| self.get(id)).filter(|it| it.is_twin_of(other));
-        let imports = Vec::from_iter(twins.chain([other]));
+        let twins = self.neighbours(&other.id).filter_map(|id| self.get(id));
+        let is_a_twin = |it: &&Entry| it.is_twin_of(other) || other.twin.copies.contains(&it.id);
+        let imports = Vec::from_iter(twins.filter(is_a_twin).chain([other]));
         let settles_it = |report: &Entry| {
             report.source == Source::Report
                 && (own.source != Source::Report || own.id == report.id || own.is_twin_of(report))
@@ -259,59 +364,28 @@ impl Graph {
             && !person.entries.iter().any(settles_it)
     }
 
-    /// The same person's entries, with those that have expired.
+    /// The same person's entries, with those that have expired, and with every copy of their rows.
     pub fn person_even_if_expired(&self, id: &EntryId) -> Vec<&Entry> {
-        self.group(id, Self::get).unwrap_or_default()
+        self.group(id, Self::known).into_iter().filter(|entry| !entry.is_erased).collect()
     }
 
-    /// Joins the entries that `member` gives.
-    fn group<'a>(
-        &'a self,
-        id: &EntryId,
-        member: fn(&'a Self, &EntryId) -> Option<&'a Entry>,
-    ) -> Option<Vec<&'a Entry>> {
-        let pair = |one: &EntryId, other: &EntryId| {
-            member(self, one).zip(member(self, other)).filter(|(a, b)| a.verdict_on(b) == Some(Verdict::Same))
-        };
-        let linked = self.reach(id, |one, other| pair(one, other).is_some());
-        let pairs = linked.iter().flat_map(|one| self.neighbours(one).filter_map(|other| pair(one, other)));
-        let mut pairs: Vec<_> = pairs.collect();
-        let weakness = |a: &Entry, b: &Entry| {
-            let is_judged = a.links_with(b).any(|link| link.says_same);
-            // A verdict on one import of a person or a note then holds for every other.
-            let is_one_entry = a.is_twin_of(b) || a.is_copy_of(b) || b.is_copy_of(a);
-            (!is_one_entry, !is_judged, a.source != Source::Report && b.source != Source::Report)
-        };
-        let mut tied = BTreeSet::new();
-        for &(report, one) in pairs.iter().filter(|(report, _)| report.source == Source::Report) {
-            let rivals = one.links.iter().filter(|(_, link)| link.says_different);
-            for (_, rival) in rivals.filter_map(|(rival, _)| pair(&report.id, rival)) {
-                if weakness(report, one) == weakness(report, rival) {
-                    tied.extend([(&report.id, &one.id), (&report.id, &rival.id)]);
-                }
-            }
-        }
-        pairs.retain(|(a, b)| !tied.contains(&(&a.id, &b.id)) && !tied.contains(&(&b.id, &a.id)));
-        pairs.sort_by_key(|&(a, b)| (weakness(a, b), &a.id, &b.id));
+    fn sort<'a>(&'a self, entries: Vec<&'a Entry>) -> People<'a> {
+        let pairs = entries.iter().flat_map(|entry| self.tied_to(&entry.id).map(|other| (&entry.id, other)));
+        People::sort(entries.iter().map(|entry| entry.ties()), pairs)
+    }
 
-        let mut groups: Vec<Vec<&Entry>> = linked.iter().filter_map(|id| Some(vec![self.get(id)?])).collect();
-        let position = |groups: &[Vec<&Entry>], id| groups.iter().position(|group| group.iter().any(|it| it.id == id));
-        for (one, other) in pairs {
-            let (ours, theirs) = (position(&groups, one.id.clone())?, position(&groups, other.id.clone())?);
-            let is_apart =
-                |a: &&Entry| groups[theirs].iter().any(|b| a.verdict_on(b).is_some_and(|it| it != Verdict::Same));
-            if ours != theirs && !groups[ours].iter().any(is_apart) {
-                let joined = std::mem::take(&mut groups[theirs]);
-                groups[ours].extend(joined);
-            }
-        }
-        let own = position(&groups, id.clone())?;
-        Some(groups.swap_remove(own))
+    /// An entry's person, among the entries that `member` gives.
+    fn group<'a>(&'a self, id: &EntryId, member: fn(&'a Self, &EntryId) -> Option<&'a Entry>) -> Vec<&'a Entry> {
+        let verdict = |one: &EntryId, other: &EntryId| member(self, one)?.verdict_on(member(self, other)?);
+        let tied = self.reach(id, |one, other| verdict(one, other) == Some(Verdict::Same));
+        let people = self.sort(tied.into_iter().filter_map(|id| member(self, id)).collect());
+        let own = people.iter().find(|(other, _)| *other == id).map(|(_, person)| person);
+        people.iter().filter(|&(_, person)| Some(person) == own).filter_map(|(id, _)| self.known(id)).collect()
     }
 
     /// Whether an entry's person is dead, whatever the entry itself says.
     pub fn is_dead(&self, id: &EntryId) -> bool {
-        self.person(id).is_some_and(|person| person.is_dead())
+        self.whole_person(id).is_some_and(|person| person.is_dead())
     }
 
     /// The links from a person's entries that have been undone: the person's own entry, and the one that was ruled out.
@@ -329,20 +403,22 @@ impl Graph {
                 && !link.says_different
                 && !is_its_original
                 && !id.is_a_key()
-                && self.get(id).is_none_or(|it| it.lacks_create)
+                && self.known(id).is_none_or(|it| it.lacks_create && !it.is_erased)
         };
         links.filter(is_absent).map(|(_, (id, _))| id).collect()
     }
 
     /// The people of these entries, once each, in the order of their first entries.
     pub fn people<'a>(&self, ids: impl IntoIterator<Item = &'a EntryId>) -> Vec<Person> {
-        let (mut people, mut placed) = (Vec::new(), BTreeSet::new());
+        let ids = Vec::from_iter(ids);
+        let (asked, mut people, mut placed) = (BTreeSet::from_iter(ids.iter().copied()), Vec::new(), BTreeSet::new());
         for id in ids {
             if !placed.contains(id)
-                && let Some(person) = self.person(id)
+                && let Some(person) = self.whole_person(id)
             {
                 placed.extend(person.entries.iter().map(|entry| entry.id.clone()));
-                people.push(person);
+                let is_asked_for = person.entries.iter().any(|entry| asked.contains(&entry.id) && !self.is_idle(entry));
+                people.push(person.with_only(|entry| !self.is_idle(entry) || (entry.id == *id && !is_asked_for)));
             }
         }
         people
@@ -407,9 +483,11 @@ impl Person {
         self.status() == "dead"
     }
 
-    /// Their entries on rosters from which they have not been checked out, the latest first.
+    /// Their entries on rosters from which they have not been checked out, the latest first. A row counts once.
     pub fn stays(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.iter().filter(|entry| entry.source == Source::Guest && !entry.has_left())
+        self.entries
+            .iter()
+            .filter(|entry| entry.source == Source::Guest && !entry.has_left() && !entry.twin.is_redundant)
     }
 }
 
@@ -424,5 +502,35 @@ impl Entry {
         let entry = Self::new(id.clone(), &view, device.now()).ok_or_else(Problem::not_here)?;
         let shown = without_hidden_notes(device, vec![entry]).await?.pop();
         Ok((view, shown.ok_or_else(Problem::not_here)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::entry::tests::sighting;
+
+    #[test]
+    fn a_person_is_worked_out_once_for_all_their_entries_and_again_after_a_change() {
+        let first = sighting(json!({}));
+        let answer = |seq| {
+            let view = RecordView { id: RecordId { seq, ..first.id }, about: Some(first.id), ..first.clone() };
+            Entry::new(view.id.into(), &view, 0).unwrap()
+        };
+        let (mut graph, subject) =
+            (Graph::of(Entry::new(first.id.into(), &first, 0).unwrap()), EntryId::from(first.id));
+        let add = |graph: &mut Graph, entry: Entry| {
+            graph.neighbours.entry(subject.clone()).or_default().insert(entry.id.clone());
+            graph.neighbours.insert(entry.id.clone(), [subject.clone()].into());
+            graph.insert(entry);
+        };
+        (2..=1000).for_each(|seq| add(&mut graph, answer(seq)));
+        let person = graph.whole_person(&subject).unwrap();
+        assert_eq!((person.entries.len(), graph.circles(graph.entries.keys()).len()), (1000, 1));
+        assert!(graph.entries.keys().all(|id| Arc::ptr_eq(&graph.whole_person(id).unwrap(), &person)));
+        add(&mut graph, answer(1001));
+        assert_eq!(graph.person(&subject).unwrap().entries.len(), 1001);
     }
 }

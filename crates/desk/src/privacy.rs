@@ -82,15 +82,15 @@ impl Screen {
 
     /// The device's lists follow the links in records. No record links twin guests, and either may have been renamed.
     async fn add_twins(&mut self, device: &Device) -> Outcome<()> {
-        let guests = Vec::from_iter(self.marked.listed.iter().filter(|id| id.guest.is_some()).cloned());
-        let pairs = Twins::of_guests(device, &guests).await?;
-        let twins = BTreeSet::from_iter(pairs.into_iter().map(|(_, twin, _)| twin));
+        let guests = || self.marked.listed.iter().filter(|id| id.guest.is_some() && !id.is_a_key());
+        let all = Twins::of_guests_on(&device.unscreened(), guests().map(|guest| guest.record).collect()).await?;
+        let twins = BTreeSet::from_iter(guests().filter_map(|guest| all.get(guest)).flat_map(|it| it.copies.clone()));
         let mut graph = Graph::new(device.now());
         graph.look_up(device, twins.clone()).await?;
         if graph.cut_short {
             return Err(Problem::may_lack_marks(floodline_api::Doubt::NoAnswer));
         }
-        for entry in twins.iter().flat_map(|twin| graph.possibly(twin)).filter_map(|id| graph.get(id)) {
+        for entry in graph.circles(&twins).into_iter().flatten().filter_map(|id| graph.known(id)) {
             for name in entry.names.iter().filter(|_| !self.marked.listed.contains(&entry.id)) {
                 if self.twins.0.insert((name.clone(), entry.id.clone())) {
                     self.twins.1.add(name, entry.id.clone());
@@ -117,12 +117,12 @@ impl Screen {
                 withheld.insert(entry.id.clone());
             }
         }
-        entries.retain(|entry| graph.shown(&entry.id).is_some() && !may_have_expired(device, &graph, &entry.id));
+        let expired = may_have_expired(device, &graph, entries.iter().map(|entry| &entry.id));
+        entries.retain(|entry| graph.shown(&entry.id).is_some() && !expired.contains(&entry.id));
         self.withheld_count += entries.extract_if(.., |entry| withheld.contains(&entry.id)).count() as u64;
-        let waits = |entry: &mut Entry| {
-            graph.possibly(&entry.id).into_iter().filter_map(|id| graph.shown(id)).any(|it| it.wait > self.passes_on)
-        };
-        self.waiting = entries.extract_if(.., waits).map(|entry| entry.id).collect();
+        let waits = |id: &EntryId| graph.shown(id).is_some_and(|it| it.wait > self.passes_on);
+        let waiting = in_a_circle_with(&graph, entries.iter().map(|entry| &entry.id), waits);
+        self.waiting = entries.extract_if(.., |entry| waiting.contains(&entry.id)).map(|entry| entry.id).collect();
         Ok((entries, graph))
     }
 
@@ -157,7 +157,7 @@ impl Screen {
                 bearers.extend(self.bearers(&name.join(" ")).map(|(bearer, _)| bearer));
             }
             graph.look_up(device, bearers.clone()).await?;
-            if !bearers.iter().flat_map(|id| graph.possibly(id)).any(|id| self.is_marked(graph, id)) {
+            if !self.has_a_mark(graph, &bearers) {
                 public += relative;
             }
             all.extend(bearers);
@@ -191,7 +191,7 @@ impl Screen {
             bearers.extend(self.bearers(&name).filter(|it| it.1 >= least).map(|it| it.0));
         }
         graph.look_up(device, bearers.clone()).await?;
-        Ok(bearers.iter().flat_map(|id| graph.possibly(id)).any(|id| self.is_marked(graph, id)))
+        Ok(self.has_a_mark(graph, &bearers))
     }
 
     /// Those of these entries, which are in the graph, that a mark covers.
@@ -199,14 +199,14 @@ impl Screen {
         // The marks are read after the entries, so they are at least as new.
         self.refresh(device).await?;
         let mut alike = BTreeMap::<EntryId, BTreeSet<EntryId>>::new();
-        for entry in ids.iter().flat_map(|id| graph.possibly(id)).filter_map(|id| graph.get(id)) {
+        for entry in graph.circles(&ids).into_iter().flatten().filter_map(|id| graph.known(id)) {
             alike.entry(entry.id.clone()).or_insert_with(|| self.marks_like(entry));
         }
         graph.look_up(device, alike.values().flatten().cloned().collect()).await?;
         // These have a name that a card in the tray asks to withhold, or a marked name beside their own.
         let mut named = BTreeSet::new();
         for id in alike.keys() {
-            for name in graph.get(id).map(|entry| entry.names.clone()).unwrap_or_default() {
+            for name in graph.known(id).map(|entry| entry.names.clone()).unwrap_or_default() {
                 if !self.asked.1.of(&name).is_empty() || self.names_somebody(device, graph, &name, 2).await? {
                     named.insert(id.clone());
                 }
@@ -221,21 +221,32 @@ impl Screen {
                 || self.is_marked(graph, id)
                 || alike.any(|other| self.shares_protection(graph, id, other))
         };
-        Ok(ids.iter().filter(|id| graph.possibly(id).into_iter().any(is_covered)).cloned().collect())
+        Ok(in_a_circle_with(graph, &ids, is_covered))
     }
 
-    /// A mark whose record is not here cannot be seen to have been lifted.
+    /// Whether any of these entries is marked, or may be of a person who is.
+    fn has_a_mark(&self, graph: &Graph, ids: &BTreeSet<EntryId>) -> bool {
+        graph.circles(ids).into_iter().flatten().any(|id| self.is_marked(graph, id))
+    }
+
+    /// A mark outlasts its person's erasure. One whose record is not here cannot be seen to have been lifted, and nor can
+    /// one that release 0.3.0 has destroyed: that left nothing of any of the person's entries.
     fn is_marked(&self, graph: &Graph, id: &EntryId) -> bool {
+        let erased = || graph.circle(id).into_iter().filter_map(|id| graph.known(id)).filter(|it| it.is_erased);
+        let is_unknown = |entry: &Entry| {
+            entry.is_erased && entry.is_stripped && !erased().any(|it| !it.is_stripped && it.names.is_empty())
+        };
         self.marked.held_back.contains(id)
-            || graph.get(id).map_or_else(|| self.marked.listed.contains(id), Entry::is_withheld)
+            || graph.known(id).is_some_and(Entry::is_withheld)
+            || (self.marked.listed.contains(id) && graph.known(id).is_none_or(is_unknown))
     }
 
     /// Whether `other`, which has or had a name like this entry's, is of a marked person who could be this one.
     fn shares_protection(&self, graph: &Graph, id: &EntryId, other: &EntryId) -> bool {
-        let theirs = graph.possibly(other);
+        let theirs = graph.circle(other);
         let marked: Vec<_> = theirs.iter().filter(|id| self.is_marked(graph, id)).collect();
         // Any of the person's entries may have the right age and sex, whichever of them has the name.
-        let could_be = theirs.iter().any(|other| match (graph.get(id), graph.get(other)) {
+        let could_be = theirs.iter().any(|other| match (graph.known(id), graph.known(other)) {
             (Some(entry), Some(other)) if entry.has_trusted_traits && other.has_trusted_traits => {
                 entry.could_be(other.ages, &other.sex, YEARS_OUT_FOR_A_STRANGER)
             }
@@ -245,13 +256,28 @@ impl Screen {
     }
 }
 
-/// Whether some entry of this one's person has expired by the latest time that it may be, or on a revoked device's word.
-/// Staff still see such a person.
-fn may_have_expired(device: &Device, graph: &Graph, id: &EntryId) -> bool {
+/// Those of these entries whose circles have any entry that passes the test, which is made once for each.
+fn in_a_circle_with<'a>(
+    graph: &'a Graph,
+    ids: impl IntoIterator<Item = &'a EntryId>,
+    test: impl Fn(&EntryId) -> bool,
+) -> BTreeSet<EntryId> {
+    let ids = BTreeSet::from_iter(ids);
+    let passing = graph.circles(ids.iter().copied()).into_iter().filter(|circle| circle.iter().any(|id| test(id)));
+    passing.flatten().filter(|id| ids.contains(id)).cloned().collect()
+}
+
+/// Those of these entries of whose person some entry has expired by the latest time that it may be, or on a revoked
+/// device's word. Staff still see such a person.
+fn may_have_expired<'a>(
+    device: &Device,
+    graph: &'a Graph,
+    ids: impl IntoIterator<Item = &'a EntryId>,
+) -> BTreeSet<EntryId> {
     let time = device.handle.time();
-    let mut own = graph.possibly(id).into_iter().filter_map(|id| graph.get(id));
     let may_be_later = time.latest > graph.now().saturating_add(FUTURE_S);
-    own.any(|entry| entry.has_revoked_expiry || (may_be_later && entry.may_expire_by(time.latest)))
+    let has_expired = |entry: &Entry| entry.has_revoked_expiry || (may_be_later && entry.may_expire_by(time.latest));
+    in_a_circle_with(graph, ids, |id| graph.get(id).is_some_and(has_expired))
 }
 
 /// Why staff must not tell a searcher of an entry.
@@ -274,13 +300,11 @@ pub async fn cautions(device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> 
     }
     graph.look_up(device, ids.iter().cloned().collect()).await?;
     let withheld = Screen::default().withheld(device, graph, ids.clone()).await.ok();
-    let caution = |id: &EntryId| {
-        let is_marked = graph.possibly(id).into_iter().filter_map(|id| graph.get(id)).any(Entry::is_withheld);
-        match &withheld {
-            _ if is_marked => Some(Caution::Marked),
-            Some(withheld) => withheld.contains(id).then_some(Caution::Alike),
-            None => Some(Caution::CannotTell),
-        }
+    let marked = in_a_circle_with(graph, &ids, |id| graph.known(id).is_some_and(Entry::is_withheld));
+    let caution = |id: &EntryId| match &withheld {
+        _ if marked.contains(id) => Some(Caution::Marked),
+        Some(withheld) => withheld.contains(id).then_some(Caution::Alike),
+        None => Some(Caution::CannotTell),
     };
     Ok(crate::witness::shown(ids.iter().filter_map(|id| Some((id.clone(), caution(id)?))).collect()))
 }
@@ -292,21 +316,18 @@ pub async fn revealing(device: &Device, graph: &mut Graph, ids: Vec<EntryId>) ->
     let mut screen = Screen::default();
     graph.look_up(device, ids.iter().cloned().collect()).await?;
     let mut revealing = screen.withheld(device, graph, ids.clone()).await?;
-    let mut places = BTreeMap::<String, Vec<EntryId>>::new();
-    for id in &ids {
-        let entries = Vec::from_iter(graph.possibly(id).into_iter().filter_map(|id| graph.get(id)));
-        if entries.iter().any(|entry| entry.wait > Wait::Nothing && !entry.expired) {
-            revealing.insert(id.clone());
-        }
-        for place in entries.into_iter().flat_map(|entry| &entry.places) {
-            places.entry(place.to_string()).or_default().push(id.clone());
-        }
-    }
-    for (place, ids) in places {
+    let places_of = |id| graph.get(id).into_iter().flat_map(|entry| &entry.places).map(Place::to_string);
+    let places = BTreeSet::from_iter(graph.circles(&ids).into_iter().flatten().flat_map(places_of));
+    let mut naming = BTreeSet::new();
+    for place in places {
         if screen.names_somebody(device, graph, &place, 0).await? {
-            revealing.extend(ids);
+            naming.insert(place);
         }
     }
+    let reveals = |entry: &Entry| {
+        (entry.wait > Wait::Nothing && !entry.expired) || entry.places.iter().any(|it| naming.contains(&it.to_string()))
+    };
+    revealing.extend(in_a_circle_with(graph, &ids, |id| graph.get(id).is_some_and(reveals)));
     Ok(revealing)
 }
 
@@ -413,9 +434,10 @@ async fn first_public(
             break;
         }
         let ids: Vec<_> = batch.iter().map(|entry| entry.id.clone()).collect();
-        graph.add(device, batch.iter().copied().cloned().collect()).await?;
+        graph.add_new(device, batch.iter().copied()).await?;
         let withheld = screen.withheld(device, graph, ids.clone()).await?;
-        public.extend(ids.into_iter().filter(|id| !withheld.contains(id) && !may_have_expired(device, graph, id)));
+        let expired = may_have_expired(device, graph, &ids);
+        public.extend(ids.into_iter().filter(|id| !withheld.contains(id) && !expired.contains(id)));
         people = graph.people(&public);
         if people.len() > KIOSK_PEOPLE {
             break;
@@ -563,7 +585,8 @@ impl Around {
 
         let linked = graph.possibly(own);
         is_complete &= !graph.cut_short && linked.iter().all(|id| graph.get(id).is_some());
-        let others = ids.iter().filter(|id| !is_ruled_out(graph, own, id)).flat_map(|id| graph.possibly(id));
+        let others = ids.iter().filter(|id| !linked.contains(id) && !is_ruled_out(graph, own, id));
+        let others = graph.circles(others).into_iter().flatten();
         let has_lost_age = linked.iter().filter_map(|id| graph.get(id)).any(|entry| entry.has_lost_age);
         let all: Vec<_> = others.chain(linked).filter_map(|id| graph.get(id)).collect();
         let earliest = device.handle.time().earliest;

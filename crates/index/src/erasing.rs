@@ -1,5 +1,6 @@
 //! Keeping erased people out of the index.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use floodline_context::Millis;
@@ -37,7 +38,14 @@ impl Index {
     ) {
         self.fold_all(disk, log, now);
         self.condemned = condemned.clone();
-        for id in condemned.records() {
+        // Copies of a person's messages are on the entries that were linked to theirs when the messages were sent.
+        let (mut reached, mut next) = (BTreeSet::new(), Vec::from_iter(condemned.entries().cloned()));
+        while let Some(entry) = next.pop() {
+            if reached.insert(entry.clone()) {
+                next.extend(self.links.linked_to(disk, &entry).into_iter().chain([entry.record.into()]));
+            }
+        }
+        for id in BTreeSet::from_iter(reached.into_iter().map(|entry| entry.record)) {
             let Some(mut record) = self.records.get(disk, id) else { continue };
             if condemned.strip(id, &mut record) {
                 self.records.adopt(disk, id, record, now);

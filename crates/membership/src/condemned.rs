@@ -3,13 +3,22 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use floodline_api::EntryId;
+use floodline_api::{EntryId, IMPORT_KEY, SAME, WITHHELD};
 use floodline_context::rows::Rows;
 use floodline_disk::{Disk, Table};
-use floodline_record::{AGAIN, Action, Record, RecordId, Update, UpdateId, departed_guest, is_note};
+use floodline_record::{
+    AGAIN, Action, Change, Field, Record, RecordId, Slot, Update, UpdateId, departed_guest, is_note,
+};
 use serde::{Deserialize, Serialize};
 
 const KEY: &[u8] = b"condemned";
+
+/// Whether an erased entry keeps this field, if its value is short. These say which entries are the person's, and whom a
+/// mark of "do not disclose" covers. Without them an erasure would change what is shown of other people.
+fn outlasts_erasure(record: RecordId, field: &str) -> bool {
+    let mark = field.strip_prefix(&EntryId::owning(record, field).mark(""));
+    mark.is_some_and(|mark| mark == WITHHELD || mark.starts_with(SAME)) || [IMPORT_KEY, "age", "sex"].contains(&field)
+}
 
 /// It only grows.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -46,6 +55,10 @@ impl Condemned {
         self.entries.is_empty()
     }
 
+    pub fn entries(&self) -> impl Iterator<Item = &EntryId> {
+        self.entries.iter()
+    }
+
     pub fn records(&self) -> BTreeSet<RecordId> {
         self.entries.iter().map(|entry| entry.record).collect()
     }
@@ -71,6 +84,13 @@ impl Condemned {
             && self.takes(&EntryId::owning(record, field))
     }
 
+    /// Whether an index or a cache loses a field that has only short values. A message goes with the entry from whose page
+    /// it was sent, wherever its copies are.
+    fn strips_short(&self, record: RecordId, field: &str) -> bool {
+        (self.takes_field(record, field) && !outlasts_erasure(record, field))
+            || EntryId::sending(field).is_some_and(|subject| self.takes(&subject))
+    }
+
     /// A text has one digest for all its values. So one that also has another guest's value cannot be destroyed.
     pub fn takes_text_of(&self, update: &Update) -> bool {
         let record = update.record();
@@ -94,30 +114,39 @@ impl Condemned {
     /// The update as an index or a cache may have it, unless that is all of it.
     pub fn stripped(&self, update: &Update) -> Option<Update> {
         let record = update.record();
-        if !self.touches(record) || !update.changes.iter().any(|it| self.takes_field(record, &it.field)) {
+        let is_stripped = |change: &Change| match change.action {
+            Action::SetLong(_) => self.takes_field(record, &change.field),
+            _ => self.strips_short(record, &change.field),
+        };
+        if self.is_empty() || !update.changes.iter().any(is_stripped) {
             return None;
         }
         let mut stripped = update.clone();
         let has_others_texts = !self.takes_text_of(update);
-        stripped.changes.retain_mut(|change| match &mut change.action {
-            _ if !self.takes_field(record, &change.field) => true,
-            // A long value is found by its number in the text, so those of other guests must keep theirs.
-            Action::SetLong(headline) if has_others_texts => {
-                *headline = None;
-                true
-            }
-            _ => false,
+        stripped.changes.retain_mut(|change| {
+            !is_stripped(change)
+                || match &mut change.action {
+                    // A long value is found by its number in the text, so those of other guests must keep theirs.
+                    Action::SetLong(headline) if has_others_texts => {
+                        *headline = None;
+                        true
+                    }
+                    _ => false,
+                }
         });
         Some(stripped).filter(|stripped| stripped != update)
     }
 
     /// Returns whether the record had anything to lose.
     pub fn strip(&self, id: RecordId, record: &mut Record) -> bool {
-        let before = record.fields.len();
-        if self.touches(id) {
-            record.abridge(|field| !self.takes_field(id, field));
-        }
-        record.fields.len() < before
+        let is_stripped = |name: &str, field: &Field| {
+            let is_long = field.values.iter().any(|value| matches!(value.slot, Slot::Long { .. }));
+            self.strips_short(id, name) || (is_long && self.takes_field(id, name))
+        };
+        let fields = record.fields.iter().filter(|(name, field)| !self.is_empty() && is_stripped(name, field));
+        let stripped = BTreeSet::from_iter(fields.map(|(name, _)| name.to_string()));
+        record.abridge(|field| !stripped.contains(field));
+        !stripped.is_empty()
     }
 }
 

@@ -48,7 +48,7 @@ pub struct Order {
     pub act: Act,
     /// Tells an order from an earlier one with the same words that has been undone.
     pub nonce: u64,
-    /// With what tells an import of each: a record's import keys, or the prints of a guest's names.
+    /// With what tells an import of each: a record's import keys, or the prints of a guest's names and their copy keys.
     pub entries: BTreeMap<EntryId, BTreeSet<String>>,
 }
 
@@ -174,8 +174,10 @@ impl Case {
 #[derive(Default)]
 pub struct Erasures {
     cases: BTreeMap<ErasureId, Case>,
-    /// The erasures that have named each entry, or each import key as [`EntryId::imported_as`] gives it.
+    /// The erasures that have named each entry, or each of an entry's traces as [`EntryId::imported_as`] gives it.
     naming: BTreeMap<EntryId, BTreeSet<ErasureId>>,
+    /// The ids of the guests among those entries, without their rosters.
+    guests: BTreeSet<String>,
     pub condemned: SharedCondemned,
 }
 
@@ -183,7 +185,8 @@ impl Erasures {
     /// Takes a notice that has been verified.
     pub fn add(&mut self, id: ErasureId, step: Step, author: DeviceId, dossier: Dossier) {
         for (entry, traces) in &dossier.order.entries {
-            let keys = traces.iter().filter(|_| entry.guest.is_none()).map(|key| EntryId::imported_as(key));
+            let keys = traces.iter().map(|key| EntryId::imported_as(key));
+            self.guests.extend(entry.guest.clone());
             if step == Step::Final {
                 self.condemned.add(entry);
             }
@@ -222,7 +225,21 @@ impl Erasures {
             || self.condemned.get().takes(entry)
     }
 
-    /// The hidden guests of a roster, each with the prints of their names.
+    /// The orders that have not been undone, and that name that entry or trace.
+    pub fn orders_naming(&self, entry: &EntryId) -> impl Iterator<Item = &Order> + use<'_> {
+        self.naming.get(entry).into_iter().flat_map(|ids| self.standing(ids))
+    }
+
+    pub fn has_named_guests(&self) -> bool {
+        !self.guests.is_empty()
+    }
+
+    /// Whether any erasure has named a guest with this id, on any roster.
+    pub fn has_named_guest(&self, guest: &str) -> bool {
+        self.guests.contains(guest)
+    }
+
+    /// The hidden guests of a roster, each with their traces.
     pub fn hidden_guests(&self, roster: RecordId) -> BTreeMap<EntryId, BTreeSet<String>> {
         let named = self.naming.range(EntryId::from(roster)..).take_while(|(entry, _)| entry.record == roster);
         let guests = named.filter(|(entry, _)| entry.guest.is_some() && self.hides(entry));

@@ -89,6 +89,7 @@ pub(crate) fn only_reads(request: &Request) -> bool {
         Create(_) | Edit(..) | AcceptMarks | Release(_) | CarryOn | DeclareLost(_) | Revoke(_) | Locate(_) => false,
         Overview | Changes(_) | Erasures => true,
         Erasure(_) => false,
+        Unscreened(request) => only_reads(request),
     }
 }
 

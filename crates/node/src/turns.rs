@@ -9,7 +9,10 @@ use floodline_api::Request;
 
 /// Whether it can take milliseconds.
 pub(crate) fn is_heavy(request: &Request) -> bool {
-    matches!(request, Request::Search(_) | Request::List(_))
+    match request {
+        Request::Unscreened(request) => is_heavy(request),
+        request => matches!(request, Request::Search(_) | Request::List(_)),
+    }
 }
 
 pub(crate) struct Turns<T> {

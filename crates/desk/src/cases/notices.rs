@@ -122,7 +122,7 @@ impl Case {
                 // `Match::learn` tells a report's camp of every verdict but one on another family's report.
                 let is_on_a_card =
                     entry.source == Source::Report && graph.get(&other).is_none_or(|it| !it.is_a_familys_report());
-                if changes_a_link && !is_logged_with_it && !is_on_a_card {
+                if changes_a_link && !is_logged_with_it && !is_on_a_card && !graph.is_erased(&other) {
                     notices.extend(Notice::new(view, entry, &format!("{SAME}{other}"), Content::Verdict(other), value));
                 }
             }

@@ -31,7 +31,7 @@ pub(crate) use self::download::{Exports, export};
 pub(crate) use self::entry_dates::EntryDates;
 pub(crate) use self::sheets::date_of_row;
 pub(crate) use self::sheets::held::settle as settle_held_rows;
-pub(crate) use self::sheets::{IMPORTED, Keyless, Options, Twins};
+pub(crate) use self::sheets::{IMPORTED, Keyless, Options, TwinGuest, Twins};
 pub use self::sheets::{Layout, UnclearCell, status_called};
 pub(crate) use self::understanding::{is_around_the_rows, is_understood_as_stored};
 use crate::device::Device;

@@ -20,6 +20,7 @@ use crate::seen::FUTURE_S;
 const MAX_FOLLOWS_CHARS: usize = 158;
 
 /// The entries that are confirmed to be one person's.
+#[derive(Clone)]
 pub struct Person {
     /// The latest news first.
     pub entries: Vec<Entry>,
@@ -58,6 +59,12 @@ impl Person {
         });
         let entries = entries.into_iter().map(|(_, entry)| entry).collect();
         Self { entries, latest: latest.len(), is_contested: false }
+    }
+
+    /// The same person with only some of their entries, and with all that are the latest news.
+    pub fn with_only(&self, is_wanted: impl Fn(&Entry) -> bool) -> Self {
+        let others = self.entries[self.latest..].iter().filter(|entry| is_wanted(entry));
+        Self { entries: self.latest().iter().chain(others).cloned().collect(), ..*self }
     }
 
     /// Nothing if no entry has a status.

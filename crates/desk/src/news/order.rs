@@ -54,6 +54,8 @@ struct Order<'a> {
     listed: Vec<BTreeSet<usize>>,
     /// For each account, those that it names, and those that they answer in turn.
     shown: Vec<BTreeSet<usize>>,
+    /// For each account, itself and those that other copies of a guest's row give of the same thing.
+    tellings: Vec<Vec<usize>>,
     now: i64,
 }
 
@@ -78,7 +80,13 @@ impl<'a> Order<'a> {
             }
             reached
         };
-        Self { shown: (0..accounts.len()).map(reach).collect(), listed, accounts, now }
+        let tellings = |at: usize| {
+            let own = accounts[at].entry;
+            let copies = (0..accounts.len()).take_while(|_| !own.twin.copies.is_empty());
+            copies.filter(|&other| repeats(own, accounts[other].entry)).chain([at]).collect()
+        };
+        let all = 0..accounts.len();
+        Self { shown: all.clone().map(reach).collect(), tellings: all.map(tellings).collect(), listed, accounts, now }
     }
 
     fn is_a_death(&self, account: usize) -> bool {
@@ -96,7 +104,16 @@ impl<'a> Order<'a> {
         is_of_now && self.knew_of(one, other) && !self.shown[other].contains(&one)
     }
 
+    /// Importing a row again is no news. So whatever is later than one copy of a row is later than them all.
     fn is_later(&self, one: usize, other: usize) -> bool {
+        let (ours, theirs) = (&self.tellings[one], &self.tellings[other]);
+        let any_later = |ours: &[usize], theirs: &[usize]| {
+            ours.iter().any(|&one| theirs.iter().any(|&other| self.is_told_later(one, other)))
+        };
+        any_later(ours, theirs) && (ours.len() == 1 || !(ours.contains(&other) || any_later(theirs, ours)))
+    }
+
+    fn is_told_later(&self, one: usize, other: usize) -> bool {
         let (ours, theirs) = (self.accounts[one], self.accounts[other]);
         let is_dated_later = || is_dated_later(ours, theirs, self.knew_of(one, other), self.now);
         ours.position != theirs.position
@@ -134,6 +151,14 @@ impl<'a> Order<'a> {
         let is_restated = |it| standing.iter().any(|&other| self.is_a_death(among[other]) && outdates(other, it));
         standing.iter().filter(|&&it| !is_restated(it)).map(|&it| among[it]).collect()
     }
+}
+
+/// Whether two copies of a guest's row say the same.
+fn repeats(one: &Entry, other: &Entry) -> bool {
+    one.twin.copies.contains(&other.id)
+        && one.statuses == other.statuses
+        && !(one.twin.is_outdated || other.twin.is_outdated)
+        && (one.twin.is_redundant || other.twin.is_redundant || one.place.key() == other.place.key())
 }
 
 /// Whether another system has both under one person. It showed the earlier to the writer of the later.
@@ -227,7 +252,8 @@ fn ends(guest: &Entry, other: &Entry) -> bool {
     let Some(left) = guest.left.or(guest.may_have_left) else {
         return guest.source == Source::Guest && !guest.has_left() && other.is_as_filed;
     };
-    let is_an_answer = other.links.get(&guest.id).is_some_and(|link| link.is_answer);
+    let mut copies = guest.twin.copies.iter().chain([&guest.id]);
+    let is_an_answer = copies.any(|copy| other.links.get(copy).is_some_and(|link| link.is_answer));
     let is_before_it = |timing: &Timing| match timing.clock {
         _ if timing.seen.is_some() || guest.is_left_backdated => timing.widest_span().until <= left.at,
         _ if timing.follows.contains(&left.by.to_string()) => false,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::response::Redirect;
 use axum::{Extension, Form};
-use floodline_api::RecordView;
+use floodline_api::{MAX_FIELD_NAME_BYTES, RecordView};
 use maud::{Markup, html};
 
 use super::editing::{is_respelling, may_be_one_place};
@@ -156,10 +156,14 @@ pub async fn send(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
     // The same entries are chosen if the form is sent again.
     entries.sort_by_key(|(entry, _)| &entry.id);
     let mut targets: Vec<_> = entries.iter().filter(|it| tells_another_camp(it)).map(|it| &it.0.id).collect();
-    targets.extend(targets.is_empty().then_some(&id));
+    // A copy names the entry that it was sent from, so that it goes when that entry is erased.
+    let mark = format!("{MESSAGE}{}/{id}", &typed.fingerprint()[..8]);
+    targets.retain(|target| target.mark(&mark).len() <= MAX_FIELD_NAME_BYTES);
+    let mut fields = Vec::from_iter(targets.into_iter().map(|target| (target, target.mark(&mark))));
+    fields.extend(fields.is_empty().then(|| (&id, id.mark(&format!("{MESSAGE}{}", &typed.fingerprint()[..8])))));
     let mut written = None;
-    for target in targets {
-        let edit = setting(target.mark(&format!("{MESSAGE}{}", &typed.fingerprint()[..8])), text.clone());
+    for (target, field) in fields {
+        let edit = setting(field, text.clone());
         let key = fingerprint([&*typed.key(), &target.to_string()]);
         written = Some(device.edit(target.record, edit, Vec::new(), key).await?);
     }

@@ -112,7 +112,7 @@ async fn decide(Extension(visit): Visitor, Path(id): Path<ErasureId>, Form(typed
 /// Says that a straggler is somebody else, so that it is shown again.
 async fn free(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed): Form<Typed>) -> Outcome<Redirect> {
     let erased: EntryId = typed.get("other").parse()?;
-    visit.device.edit(id.record, setting(format!("{SAME}{erased}"), false), Vec::new(), typed.key()).await?;
+    visit.device.edit(id.record, setting(id.mark(&format!("{SAME}{erased}")), false), Vec::new(), typed.key()).await?;
     Ok(Redirect::to(&address(&id)))
 }
 
@@ -121,7 +121,14 @@ fn awaits_a_decision(erasure: &Erasure) -> bool {
 }
 
 async fn log(Extension(visit): Visitor) -> Outcome<Markup> {
-    let (open, settled): (Vec<_>, Vec<_>) = visit.device.erasures().await?.into_iter().partition(awaits_a_decision);
+    let (open, mut settled): (Vec<_>, Vec<_>) = visit.device.erasures().await?.into_iter().partition(awaits_a_decision);
+    // The device names nobody for an undone erasure, but their entries can be read again.
+    let undone = settled.iter_mut().take(SETTLED_SHOWN).filter(|erasure| erasure.state == ErasureState::Undone);
+    for first in undone.filter_map(|erasure| erasure.entries.first_mut()) {
+        let view = visit.device.read(first.entry.record).await?;
+        let entry = view.and_then(|view| Entry::new(first.entry.clone(), &view, visit.device.now()));
+        first.names = entry.map(|entry| entry.names).unwrap_or_default();
+    }
     let body = html! {
         h1 { (say!("section.erasures")) }
         p.lead { (say!("erasures.lead")) }
@@ -145,6 +152,7 @@ fn card(visit: &Visit, erasure: &Erasure) -> Markup {
         ErasureState::Ordered => say!("erasures.is_ordered"),
         ErasureState::Confirmed => say!("erasures.is_confirmed"),
         ErasureState::Final => say!("erasures.is_final"),
+        ErasureState::Undone if erasure.still_hidden => say!("erasures.is_undone_but_hidden"),
         ErasureState::Undone => say!("erasures.is_undone"),
     };
     let can_confirm = erasure.state == ErasureState::Ordered && erasure.cannot_confirm.is_none();
@@ -166,6 +174,8 @@ fn card(visit: &Visit, erasure: &Erasure) -> Markup {
                     @if let Some(why) = erasure.cannot_confirm.as_ref().filter(|_| erasure.state == ErasureState::Ordered) {
                         p.aside { (say!("erasures.cannot_confirm", why = why)) }
                     }
+                    // Enter presses a form's first button, and must decide nothing.
+                    button hidden disabled {}
                     (own_password(visit))
                     div.actions {
                         button name="decision" value="undo" { (say!("erasures.undo")) }

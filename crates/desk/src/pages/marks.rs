@@ -96,7 +96,9 @@ pub async fn withhold(
     let graph = Graph::around(device, vec![entry.clone()], device.now()).await?;
     let mut written = None;
     if withheld {
-        for mut linked in graph.person(&id).ok_or_else(Problem::not_here)?.entries {
+        let entries = graph.person(&id).ok_or_else(Problem::not_here)?.entries;
+        // A mark would put a spare copy of a row on the lists, and the listed copy's mark covers it.
+        for mut linked in entries.into_iter().filter(|it| it.id == id || !it.twin.is_redundant) {
             if linked.id == id && linked.name.is_empty() {
                 linked.name = typed.get("name").into();
             }

@@ -100,14 +100,23 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(type
         if edit == Edit::default() {
             return Ok(Redirect::to(&listed_at(&view, &place)).into_response());
         }
+        let twins = rosters::twins_of(&visit.device, &view).await?;
+        let renamed = Vec::from_iter(twins.iter().map(|twin| twin.id).chain([id]));
         if view.kind == Some(Kind::Roster)
             && typed.answer().is_empty()
-            && let Ok(Some(question)) = rosters::second_roster(&visit, &typed, &place, Some(id)).await
+            && let Ok(Some(question)) = rosters::second_roster(&visit, &typed, &place, &renamed).await
         {
             return Ok(visit.ask("rosters", question, &typed).await);
         }
         if edit.set.contains_key(QUANTITY) {
             edit.set.extend(serde_json::from_str::<Vec<(String, _)>>(typed.get(TWINS)).unwrap_or_default());
+        }
+        // The twins go first, so that sending the form again after a failure still finds those that have the old name.
+        let is_as_shown = Place::of(&view).name == typed.get(&was(&SHELTER));
+        for twin in twins.iter().filter(|_| is_as_shown) {
+            let key = crate::ids::fingerprint([&*typed.key(), &twin.id.to_string()]);
+            let shown = crate::fields::seen(twin, |field| field == SHELTER.field);
+            visit.device.edit(twin.id, edit.clone(), shown, key).await?;
         }
         edit.version = serde_json::from_str(typed.get("version")).ok();
         let written = visit.device.edit(id, edit, typed.seen(), typed.key()).await?;

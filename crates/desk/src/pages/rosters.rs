@@ -43,14 +43,14 @@ const CHECKED_IN: &str = "checked-in";
 /// The records of one roster. There are several if shelters that were apart each imported it, and each then added guests.
 struct Roster(Vec<RecordView>);
 
+fn are_one_roster(one: &RecordView, other: &RecordView) -> bool {
+    let key = one.value(IMPORT_KEY);
+    key.is_some() && key == other.value(IMPORT_KEY) && is_same_place(&Place::of(one), &Place::of(other))
+}
+
 impl Roster {
     fn place(&self) -> Place {
         Place::of(&self.0[0])
-    }
-
-    fn has_a_twin_in(&self, view: &RecordView) -> bool {
-        let key = self.0[0].value(IMPORT_KEY);
-        key.is_some() && key == view.value(IMPORT_KEY) && is_same_place(&self.place(), &Place::of(view))
     }
 
     /// Everybody who has not been checked out, even if their details have not arrived.
@@ -77,9 +77,13 @@ impl Roster {
 /// A guest who dies stays on the roster until staff check them out. Only a linked entry can tell of that death.
 async fn dead_guests(device: &Device, rosters: &[Roster]) -> Outcome<BTreeSet<EntryId>> {
     let (mut linked, mut graph) = (BTreeSet::new(), Graph::new(device.now()));
-    for batch in Vec::from_iter(rosters.iter().flat_map(Roster::guests)).chunks(MAX_LINKS_ASKED) {
+    let mut guests = Vec::from_iter(rosters.iter().flat_map(Roster::guests));
+    let twins = Twins::of_guests_on(device, guests.iter().map(|guest| guest.record).collect()).await?;
+    guests.extend(twins.keys().cloned());
+    for batch in guests.chunks(MAX_LINKS_ASKED) {
         linked.extend(device.links(batch.to_vec()).await?.pairs.into_iter().map(|(guest, _)| guest));
     }
+    linked.extend(Vec::from_iter(linked.iter().filter_map(|guest| twins.get(guest)).flat_map(|it| it.copies.clone())));
     graph.look_up(device, linked.clone()).await?;
     Ok(linked.into_iter().filter(|guest| graph.is_dead(guest)).collect())
 }
@@ -98,7 +102,7 @@ pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
         list.rows.iter().map(|(_, roster)| roster).filter(|roster| at_hand.iter().all(|shown| shown.id != roster.id));
     let mut shown = Vec::<Roster>::new();
     for view in at_hand.iter().chain(others) {
-        match shown.iter_mut().find(|roster| roster.has_a_twin_in(view)) {
+        match shown.iter_mut().find(|roster| are_one_roster(&roster.0[0], view)) {
             Some(roster) => roster.0.push(view.clone()),
             None => shown.push(Roster(vec![view.clone()])),
         }
@@ -152,7 +156,7 @@ pub async fn second_roster(
     visit: &Visit,
     typed: &Typed,
     place: &Place,
-    renamed: Option<RecordId>,
+    renamed: &[RecordId],
 ) -> Outcome<Option<Question>> {
     let (device, mut question) = (&visit.device, None);
     for (_, roster) in
@@ -160,7 +164,7 @@ pub async fn second_roster(
     {
         if device.has_written(roster.id, typed.key()).await {
             return Ok(None);
-        } else if Some(roster.id) != renamed && Place::all(&roster).iter().any(|its| is_same_place(its, place)) {
+        } else if !renamed.contains(&roster.id) && Place::all(&roster).iter().any(|its| is_same_place(its, place)) {
             question = Some(Question {
                 text: say!(
                     "rosters.second_roster",
@@ -187,7 +191,7 @@ pub async fn create(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Resp
         }
         // A device that cannot list its rosters can still start one.
         if typed.answer().is_empty()
-            && let Ok(Some(question)) = second_roster(&visit, &typed, &typed.place(visit.device.camp()), None).await
+            && let Ok(Some(question)) = second_roster(&visit, &typed, &typed.place(visit.device.camp()), &[]).await
         {
             return Ok(visit.ask("rosters", question, &typed).await);
         }
@@ -201,6 +205,18 @@ pub async fn create(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Resp
     visit.or_again(create.await, Page::new("rosters", say!("rosters.new"), new_roster(&typed))).await
 }
 
+/// The other records that are shown as one roster with this one.
+pub async fn twins_of(device: &Device, view: &RecordView) -> Outcome<Vec<RecordView>> {
+    let mut twins = Vec::new();
+    if view.kind == Some(Kind::Roster) && view.fields.contains_key(IMPORT_KEY) {
+        for (_, twin) in device.links(vec![view.id.into()]).await?.pairs {
+            let twin = device.read(twin.record).await?;
+            twins.extend(twin.filter(|twin| twin.kind == Some(Kind::Roster) && are_one_roster(view, twin)));
+        }
+    }
+    Ok(twins)
+}
+
 async fn open(visit: &Visit, roster: RecordId, now: i64) -> Outcome<(Roster, Vec<Entry>)> {
     let roster = visit
         .device
@@ -208,13 +224,8 @@ async fn open(visit: &Visit, roster: RecordId, now: i64) -> Outcome<(Roster, Vec
         .await?
         .filter(|view| view.kind == Some(Kind::Roster))
         .ok_or_else(Problem::not_here)?;
-    let mut roster = Roster(vec![roster]);
-    if roster.0[0].fields.contains_key(IMPORT_KEY) {
-        for (_, twin) in visit.device.links(vec![roster.0[0].id.into()]).await?.pairs {
-            let twin = visit.device.read(twin.record).await?.filter(|view| roster.has_a_twin_in(view));
-            roster.0.extend(twin.filter(|view| view.kind == Some(Kind::Roster)));
-        }
-    }
+    let twins = twins_of(&visit.device, &roster).await?;
+    let mut roster = Roster([roster].into_iter().chain(twins).collect());
     let merged = Vec::from_iter(Twins::merge(&visit.device, roster.0.clone()).await?.into_iter().flatten());
     // If every guest is listed on a twin that has been renamed, this record is shown as it is.
     let roster = if merged.is_empty() { Roster(vec![roster.0.swap_remove(0)]) } else { Roster(merged) };

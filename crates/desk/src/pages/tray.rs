@@ -110,7 +110,8 @@ fn card(ticket: &Ticket, submission: &Submission, all: &[Ticket], device: &Devic
     }
 }
 
-/// Whether a record says all that the submission does, so that accepting it would only make a double.
+/// Whether a record says all that the submission does, so that accepting it would only make a double. It fails if
+/// a record was made from this very draft, and has been erased.
 async fn is_on_record(device: &Device, submission: &Submission) -> Outcome<bool> {
     let mut records = Vec::new();
     if let Some(key) = submission.key() {
@@ -124,7 +125,7 @@ async fn is_on_record(device: &Device, submission: &Submission) -> Outcome<bool>
         _ => ours == theirs,
     };
     for record in records {
-        let Some(record) = device.read(record).await? else { continue };
+        let Some(record) = device.read_unless_erased(&record.into()).await? else { continue };
         let says = |(field, ours): (&String, &Value)| {
             let is_its_camp = field == CAMP && Place::all(&record).iter().any(|place| *ours == place.camp);
             is_its_camp || record.values(field).any(|theirs| is_same(ours, &theirs.value))

@@ -37,8 +37,8 @@ impl Stock {
 type Group = Arc<str>;
 
 enum Amount {
-    /// How many count, and the guests who do not because a twin roster has them.
-    Guests(i64, BTreeSet<EntryId>),
+    /// Without those whom a twin roster lists.
+    Guests(i64),
     Stock(Option<Stock>),
 }
 
@@ -76,12 +76,6 @@ impl Holdings {
     /// Whether this is a roster or a supply, counted or not.
     pub fn knows(&self, record: RecordId) -> bool {
         self.has(record) || self.changed.contains(&record)
-    }
-
-    pub fn is_repeated(&self, guest: &EntryId) -> bool {
-        self.counted
-            .get(&guest.record)
-            .is_some_and(|it| matches!(&it.amount, Amount::Guests(_, all) if all.contains(guest)))
     }
 
     pub fn note_change(&mut self, record: RecordId) {
@@ -157,10 +151,9 @@ impl Holdings {
             self.pending.remove(&view.id);
             self.pending.extend(view.pending.iter().any(|field| says_where(field)).then_some(view.id));
             let amount = if view.kind == Some(Kind::Roster) {
-                let repeated = BTreeSet::from_iter(redundant.iter().filter(|it| it.record == view.id).cloned());
-                let present =
-                    repeated.iter().filter_map(EntryId::guest_field).filter(|it| !view.departed.contains_key(it));
-                Amount::Guests(view.guests().saturating_sub(present.count()) as i64, repeated)
+                let repeated = redundant.iter().filter(|it| it.record == view.id);
+                let present = repeated.filter_map(EntryId::guest_field).filter(|it| !view.departed.contains_key(it));
+                Amount::Guests(view.guests().saturating_sub(present.count()) as i64)
             } else {
                 twins.add_amounts(&mut view);
                 let stock = stock_of(&view);
@@ -175,7 +168,7 @@ impl Holdings {
     pub fn guests(&self) -> BTreeMap<Arc<str>, i64> {
         let mut sums = BTreeMap::new();
         for Holding { camp, amount, .. } in self.counted.values() {
-            if let Amount::Guests(guests, _) = amount {
+            if let Amount::Guests(guests) = amount {
                 *sums.entry(camp.clone()).or_default() += guests;
             }
         }

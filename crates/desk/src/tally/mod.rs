@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use self::holdings::Holdings;
 pub use self::holdings::Stock;
 pub use self::reports::Fates;
-use self::reports::{Reports, guests_of};
+use self::reports::Reports;
 use crate::device::Device;
 use crate::problem::Outcome;
 use crate::rows::Rows;
@@ -242,7 +242,7 @@ impl Counter {
         // A roster's place is that of all its guests.
         for roster in changed.iter().filter(|it| it.guest.is_none() && self.holdings.is_roster(it.record)) {
             let Some(view) = device.read(roster.record).await? else { continue };
-            self.changed.extend(guests_of(&view));
+            self.changed.extend(view.guests_ever());
         }
         changed.retain(|it| it.guest.is_some() || !self.holdings.knows(it.record));
         self.reports.count_around(device, changed).await?;
@@ -278,7 +278,7 @@ impl Counter {
             is_counting: self.is_behind(),
             stored_at: None,
         };
-        self.reports.corrections.apply(&mut sums, |guest| self.holdings.is_repeated(guest));
+        self.reports.corrections.apply(&mut sums);
         sums
     }
 }

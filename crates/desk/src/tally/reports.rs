@@ -7,6 +7,7 @@ use floodline_api::{EntryId, Kind, MAX_LINKS_ASKED, RecordId, RecordView};
 use super::guests_and_dead::Corrections;
 use crate::device::Device;
 use crate::entry::{Entry, Source};
+use crate::exchange::Twins;
 use crate::fields::says_where;
 use crate::news::Fate;
 use crate::people::Graph;
@@ -73,12 +74,13 @@ impl Reports {
         Ok(())
     }
 
-    /// Counts those of the listed sightings or guests who can need a correction: the dead, and guests who have links.
+    /// Counts those of the listed sightings or guests who can need a correction: the dead, and guests who have links or
+    /// are listed together with a twin.
     pub async fn count_unreported(&mut self, device: &Device, records: &[RecordView]) -> Outcome<()> {
         let (mut wanted, mut guests) = (BTreeSet::new(), Vec::new());
         for view in records {
             let is_sighting = view.kind == Some(Kind::Sighting);
-            let own = Vec::from_iter(guests_of(view).chain(is_sighting.then(|| view.id.into())));
+            let own = Vec::from_iter(view.guests_ever().into_iter().chain(is_sighting.then(|| view.id.into())));
             let has_notes = |id: &EntryId| {
                 let is_there = |field: String| view.fields.contains_key(&field) || view.pending.contains(&field);
                 PRESENCE_NOTES.into_iter().any(|note| is_there(id.mark(note)))
@@ -91,6 +93,11 @@ impl Reports {
             wanted.extend(own.iter().filter(may_be_dead).cloned());
             guests.extend(own.into_iter().filter(|id| id.guest.is_some()));
         }
+        let twins = Twins::of_guests_on(device, guests.iter().map(|guest| guest.record).collect()).await?;
+        let is_listed = |guest: &&EntryId| twins.get(guest).is_some_and(|twin| !twin.is_redundant);
+        wanted.extend(
+            guests.iter().filter(is_listed).filter(|it| twins[it].copies.iter().any(|it| is_listed(&it))).cloned(),
+        );
         for batch in guests.chunks(MAX_LINKS_ASKED) {
             let links = device.links(batch.to_vec()).await?;
             wanted.extend(links.pairs.into_iter().map(|(guest, _)| guest));
@@ -111,20 +118,18 @@ impl Reports {
 
     async fn count_starting_at(&mut self, device: &Device, starts: BTreeSet<EntryId>) -> Outcome<()> {
         let now = device.now();
-        let (mut graph, mut reached) = (Graph::new(now), BTreeSet::new());
+        let mut graph = Graph::new(now);
         graph.look_up(device, starts.clone()).await?;
-        for start in &starts {
-            if !reached.contains(start) {
-                reached.extend(graph.possibly(start));
+        for circle in graph.circles(&starts) {
+            circle.iter().for_each(|entry| self.corrections.forget(entry));
+            let people = graph.people(circle.iter().copied());
+            let corrected = people.iter().filter(|person| self.corrections.count(person)).count();
+            if corrected > 0 || circle.len() > 1 {
+                self.note_due(&circle, &graph, now);
             }
-        }
-        for entry in reached {
-            if entry.guest.is_none() && self.counted.contains_key(&entry.record) {
-                self.count(entry.record, &graph, now);
-            }
-            let is_corrected = self.corrections.count(entry, graph.person(entry).as_ref());
-            if is_corrected || graph.neighbours(entry).next().is_some() {
-                self.note_due(&graph.possibly(entry), &graph, now);
+            let reports = circle.iter().filter(|it| it.guest.is_none() && self.counted.contains_key(&it.record));
+            for report in Vec::from_iter(reports) {
+                self.count(report.record, &graph, now);
             }
         }
         Ok(())
@@ -161,12 +166,6 @@ impl Reports {
 /// A file gives a person with no status for somebody who was only seen, and whom nobody has reported.
 pub fn is_a_report(entry: &Entry) -> bool {
     entry.source == Source::Report && !(entry.is_as_imported() && entry.status() == "unknown")
-}
-
-/// Every guest that a roster has or had.
-pub fn guests_of(roster: &RecordView) -> impl Iterator<Item = EntryId> {
-    let fields = roster.fields.keys().chain(roster.departed.keys()).chain(&roster.pending);
-    fields.map(|field| EntryId::of_field(roster.id, field)).filter(|it| it.guest.is_some())
 }
 
 /// The camp and the fate of a report's person, unless an earlier report is theirs too.

@@ -266,6 +266,8 @@ impl Search<'_> {
             };
             findings.of(id).news = Some(news_of(entry, is_contested));
             findings.looked_at.extend(entry.links.keys().filter(|other| other.is_a_key()).cloned());
+            // Another shelter's copy of a guest's row may arrive with news.
+            findings.looked_at.extend(id.on_any_roster());
             // Staff have seen what they typed at this desk.
             let has_moved = entry.moved_on.iter().any(|desk| *desk != Some(here)) && !entry.is_as_imported();
             if linked.contains(id) && (is_news(entry) || has_moved) && !is_rejected(entry) && !is_history(entry) {

@@ -362,6 +362,7 @@ fn wake_searches(
         schedule.record_changed(record, urgency);
     }
     own.iter().chain(&others).for_each(|entry| schedule.entry_changed(entry, urgency));
+    own.iter().filter_map(EntryId::on_any_roster).for_each(|copies| schedule.entry_changed(&copies, urgency));
     let is_corrected = change.created().is_none()
         && change.fields().any(|field| MATCHED_FIELDS.contains(&field) || field.starts_with(ALIAS));
     if is_corrected || (others.iter().any(|other| !other.is_a_key()) && change.created() != Some(Kind::Sighting)) {

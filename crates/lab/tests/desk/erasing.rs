@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use crate::browser::Browser;
 use crate::laptop::{Laptop, PASSWORD};
 use crate::until;
+use crate::visitors_drafts::ENTER;
 
 const NAME: &str = "Zubeida Quillfeather";
 /// Begins each of her long texts.
@@ -19,7 +20,7 @@ fn text(what: &str) -> String {
     format!("{MARKER} {what}, which is long enough to travel apart from the summary")
 }
 
-fn json_of(device: &Laptop, arguments: &[&str]) -> Value {
+pub fn json_of(device: &Laptop, arguments: &[&str]) -> Value {
     serde_json::from_str(&device.says(&[arguments, &["--json"]].concat())).unwrap()
 }
 
@@ -236,4 +237,24 @@ fn an_unread_message_is_back_as_soon_as_its_persons_erasure_is_undone() {
         assert!(!page.contains("no unread messages"), "{page}");
         page.contains("Keep her there")
     });
+}
+
+#[test]
+fn enter_in_the_log_decides_nothing_and_an_undone_erasure_still_says_whom_it_was_for() {
+    let (north, mut south) = Laptop::two_camps();
+    let report = north.report(&[("name", NAME)]);
+    north.says(&["erase", &report.to_string(), "--yes"]);
+    south.exchange_with(&north);
+    let desk = south.sign_in(Browser::laptop());
+    desk.go(&format!("{}/erasures", south.url));
+    desk.sees("Confirm, and destroy");
+    // A form is submitted before the key's press returns, so the count needs no wait.
+    desk.run("window.submitted = 0; addEventListener('submit', () => window.submitted++, true)");
+    desk.fill(&[("Your own password", &format!("{PASSWORD}{ENTER}"))]);
+    assert_eq!(desk.run("return window.submitted"), 0);
+    assert_eq!(json_of(&south, &["erasures"])[0]["state"], "ordered");
+    desk.picture("erasure-to-confirm");
+    desk.press("Undo");
+    desk.sees("They are shown again");
+    desk.sees(NAME);
 }

@@ -290,7 +290,7 @@ impl World {
 }
 
 /// Each entry on a person's card, with its line.
-fn lines(card: &Page) -> Vec<(String, String)> {
+pub fn lines(card: &Page) -> Vec<(String, String)> {
     let line = |link: Page| Some((link.source.split_once("/records/")?.1.split_once('"')?.0.into(), link.text()));
     card.parts("a").filter_map(line).collect()
 }

@@ -252,3 +252,76 @@ fn a_stock_that_is_moved_beside_another_is_not_its_twin() {
     laptop.edit(moved, json!({ "set": { "place": "Depot" } }));
     assert!(exported(&laptop, "supplies", "Depot", &["quantity"]).len() == 2, "one of the two stocks is hidden");
 }
+
+#[test]
+fn renaming_a_roster_that_two_shelters_imported_renames_both_copies() {
+    let north = after_imports("rosters", [GUESTS, &format!("{GUESTS}North,Gym,Olga Petrova,61,4\n")]);
+    let first = records(&north, "roster")[0].0;
+    north.page(&format!("/rosters/{first}/edit")).send("/edit", &[("place", "Sports hall")]);
+    let tiles = north.page("/rosters").text();
+    assert!(
+        !tiles.contains("Gym") && tiles.matches("Sports hall").count() == 1 && tiles.contains("4 guests"),
+        "{tiles}"
+    );
+    assert!(["Olga Petrova", "Omar Said"].iter().all(|name| north.kiosk(name).contains("Sports hall")));
+}
+
+/// The first entry that a search gives.
+pub fn entry_of(laptop: &Laptop, name: &str) -> String {
+    crate::random_casework::lines(&laptop.page(&format!("/?q={name}")).article(name))[0].0.clone()
+}
+
+#[test]
+fn a_death_on_one_copy_of_a_guest_is_the_death_of_the_person_who_is_linked_to_the_other() {
+    let (mut north, south) = Laptop::two_camps();
+    [&north, &south].into_iter().for_each(|laptop| drop(import(laptop, "rosters", GUESTS)));
+    let report = north.report(&[("name", "Kofi Mensah"), ("age", "40")]);
+    let guest = records(&north, "roster")[0].1.as_object().unwrap().clone();
+    let guest = guest.iter().find(|it| it.1[0]["value"]["name"] == "Kofi Mensah").unwrap().0;
+    north.record(report).judge(floodline_api::EntryId::of_field(records(&north, "roster")[0].0, guest), true);
+    let death = [("name", "Kofi Mensah"), ("age", "40"), ("status", "dead"), ("place", "Morgue")];
+    south.sighting_of(entry_of(&south, "Kofi Mensah"), &death);
+    north.exchange_with(&south);
+    assert_eq!(north.page("/?q=Kofi Mensah").source.matches("card person").count(), 1);
+    until("he counts once, as dead", || north.fates() == [0, 0, 1, 0]);
+    assert!(!north.says(&["export", "rosters"]).contains("Kofi") && north.page("/rosters").text().contains("2 guests"));
+}
+
+#[test]
+fn another_shelters_copy_of_a_row_does_not_bring_back_a_death_that_was_corrected() {
+    let (mut north, south) = Laptop::two_camps();
+    let header = "camp,place,name,age,status\n";
+    let mistaken =
+        format!("{header}North,Gym,Kofi Mensah,40,dead\nNorth,Gym,Omar Said,50,dead\nNorth,Gym,Ivo Marku,60,dead\n");
+    import(&north, "rosters", &mistaken);
+    north.says(&[
+        "import",
+        "rosters",
+        &north.file("mended.csv", &format!("{header}North,Gym,Kofi Mensah,40,here\n")),
+        "--replace",
+    ]);
+    north
+        .sighting_of(entry_of(&north, "Omar Said"), &[("name", "Omar Said"), ("status", "alive"), ("place", "Clinic")]);
+    import(&south, "rosters", &mistaken);
+    north.exchange_with(&south);
+    assert_eq!(north.fates()[2..], [1, 0], "only Ivo Marku is dead");
+}
+
+#[test]
+fn a_death_on_another_shelters_copy_reaches_a_reunited_family_and_a_camp_that_saw_him() {
+    let [north, mut south, mut east] = Laptop::three_camps();
+    let rows = |status| format!("camp,place,name,age,status\nNorth,Gym,Kofi Mensah,40,{status}\n");
+    [&north, &south].into_iter().for_each(|laptop| drop(import(laptop, "rosters", &rows(""))));
+    let guest = entry_of(&north, "Kofi Mensah");
+    east.exchange_with(&north);
+    east.sighting_of(&guest, &[("name", "Kofi Mensah"), ("status", "alive"), ("place", "Clinic")]);
+    let report = north.report(&[("name", "Kofi Mensah"), ("age", "40")]);
+    north.record(report).judge(&guest, true);
+    north.record(report).send("/reunite", &[]);
+    crate::telling::next_second();
+    import(&south, "rosters", &rows("dead"));
+    // North and East keep running, since a start would make them look at everything again.
+    south.exchange_with(&north);
+    until("the family's card tells of it", || north.page("/waiting").text().contains("Dead"));
+    until("East is told", || east.page("/messages").text().contains("Kofi Mensah"));
+}

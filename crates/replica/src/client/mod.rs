@@ -100,6 +100,7 @@ pub(crate) struct Clients {
 
 struct Pending {
     request: Request,
+    is_screened: bool,
     token: Option<Token>,
     deadline: Millis,
     /// The hub was told not to send the record, since the cache had it.
@@ -137,6 +138,10 @@ impl Replica {
     pub(crate) fn take_request(&mut self, request: Request, session: Option<&Session>) -> Ticket {
         self.clients.last_ticket += 1;
         let number = self.clients.last_ticket;
+        let (request, is_screened) = match request {
+            Request::Unscreened(request) => (*request, false),
+            request => (request, true),
+        };
         let token = session
             .filter(|session| !session.0.is_empty())
             .map(|session| Token::parse(session, &self.enrolment.secret))
@@ -155,9 +160,10 @@ impl Replica {
         });
         match admitted {
             Ok(token) => {
-                self.clients
-                    .pending
-                    .insert(number, Pending { request, token, deadline: self.cx.now + PATIENCE, was_kept: None });
+                self.clients.pending.insert(
+                    number,
+                    Pending { request, is_screened, token, deadline: self.cx.now + PATIENCE, was_kept: None },
+                );
                 self.pursue(number);
             }
             Err(refusal) => {
@@ -318,7 +324,9 @@ impl Replica {
     }
 
     fn respond(&mut self, number: u64, answer: Answer) {
-        let Some(Pending { mut request, token, .. }) = self.clients.pending.remove(&number) else { return };
+        let Some(Pending { mut request, is_screened, token, .. }) = self.clients.pending.remove(&number) else {
+            return;
+        };
         if self.clients.pending.is_empty() {
             self.cx.timers.cancel(Timer::Requests);
         }
@@ -334,8 +342,10 @@ impl Replica {
         let fetch = matches!(request, Request::Fetch(_));
         let shown_copies = self.local().shown_copies_in(&answer);
         token.iter().filter(|_| !behind).for_each(|token| self.inherit(token, number));
-        let is_written_again = self.stranded().restore_hidden_part(&mut request);
-        let preempted = Screen(&self.membership.erasures).preempt(&request).filter(|_| !is_written_again);
+        let presenter = self.presenter();
+        let mut screen = Screen::new(&presenter, is_screened);
+        let is_written_again = self.stranded().restore_hidden_part(&mut screen, &mut request);
+        let preempted = screen.preempt(&request).filter(|_| !is_written_again);
         let result = match request {
             _ if let Some(result) = preempted => result,
             Request::Erasures => Ok(Reply::Erasures(Clerk(self.presenter()).list())),
@@ -404,6 +414,7 @@ impl Replica {
             }
             Request::Release(record) => self.release(record, &answer),
             Request::CarryOn => self.carry_on(),
+            Request::Unscreened(_) => Err(Refusal::Invalid("only a plain request can be unscreened".into())),
             Request::Erasure(ruling) => {
                 let nonce = self.cx.rng.next_u64();
                 Clerk(self.presenter()).rule(&self.enrolment.secret, nonce, ruling).and_then(|(id, step)| {
@@ -412,7 +423,7 @@ impl Replica {
                 })
             }
         };
-        let result = result.map(|reply| Screen(&self.membership.erasures).reply(asked, reply));
+        let result = result.map(|reply| Screen::new(&self.presenter(), is_screened).reply(asked, reply));
         if let Ok(reply) = &result {
             for record in self.clients.shown_copies.note_shown(&mut self.cx, &mut self.cache, shown_copies, reply) {
                 self.recorder().note_unkept(record);

@@ -52,7 +52,7 @@ fn is_copy_of_create(original: &StrandedWrite, create: &Create) -> bool {
 
 /// A write as a client is shown it. One that an erasure hides is still listed, by its id and its markers, so that it can
 /// be written again and archived.
-pub(crate) fn screened(screen: Screen, write: &mut StrandedWrite) {
+pub(crate) fn screened(screen: &mut Screen, write: &mut StrandedWrite) {
     let whole = write.clone();
     if !screen.admits_stranded(write) {
         write.changes = Edit { seen: whole.changes.seen.clone(), key: whole.changes.key.clone(), ..Edit::default() };
@@ -139,7 +139,7 @@ impl StrandedWrites<'_> {
 
     /// If a request writes again a listed write, as a client is shown that, it is given the part that erasures hide.
     /// Returns whether it does. The stand-in is hidden just as its original would be, so no erasure need refuse it.
-    pub fn restore_hidden_part(&self, request: &mut Request) -> bool {
+    pub fn restore_hidden_part(&self, screen: &mut Screen, request: &mut Request) -> bool {
         let erasures = &self.membership.erasures;
         let set = match &*request {
             Request::Create(Create { fields: set, .. }) | Request::Edit(_, Edit { set, .. })
@@ -152,7 +152,7 @@ impl StrandedWrites<'_> {
         let named: BTreeSet<_> = set.keys().filter_map(|name| original_in(name)).collect();
         for whole in named.into_iter().filter_map(|id| self.stranded_or_held_back(id)) {
             let mut shown = whole.clone();
-            screened(Screen(erasures), &mut shown);
+            screened(screen, &mut shown);
             match request {
                 Request::Create(create) if is_copy_of_create(&shown, create) => create.fields = whole.again.set,
                 Request::Edit(record, edit) if self.is_copy_of(shown, *record, edit) => {

@@ -138,6 +138,7 @@ impl<'a> Presenter<'a> {
             departed,
             left_as,
             erased: BTreeMap::new(),
+            is_erased: false,
             created_again: created_again(self.membership, id, record),
             outdated: outdated.is_some(),
             revoked: bears_on_revoked(self.membership, id, record),

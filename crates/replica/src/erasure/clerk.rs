@@ -11,13 +11,15 @@ use floodline_fleet::{Role, SecretKey, Signature};
 use floodline_membership::erasures::{Act, Case, Dossier, Order, Step};
 use floodline_record::{Record, RecordId, Slot};
 
-use super::Screen;
+use super::kin::Kin;
 use crate::client::Presenter;
 use crate::index::Mentions;
 use crate::storage::rows::fingerprint;
 
 /// An order keeps at most so many names' prints or import keys for each entry, and no longer ones.
 const MAX_TRACES: (usize, usize) = (8, 64);
+/// The same for the keys by which copies of a guest are known.
+const MAX_COPY_KEYS: usize = 16;
 
 pub(crate) struct Clerk<'a>(pub Presenter<'a>);
 
@@ -66,6 +68,17 @@ impl Clerk<'_> {
         Ok(traces.into_iter().filter(|trace| trace.len() <= MAX_TRACES.1).take(MAX_TRACES.0).collect())
     }
 
+    /// An order's entries, each with all that tells an import or a copy of it.
+    fn traced(&self, kin: &mut Kin, entries: Vec<EntryId>) -> Result<BTreeMap<EntryId, BTreeSet<String>>, Refusal> {
+        let mut traced = BTreeMap::new();
+        for entry in entries {
+            let mut traces = self.traces(&entry)?;
+            traces.extend(kin.copy_keys(&entry).into_iter().take(MAX_COPY_KEYS));
+            traced.insert(entry, traces);
+        }
+        Ok(traced)
+    }
+
     fn is_destroyed(&self, entry: &EntryId) -> bool {
         self.0.membership.erasures.condemned.get().takes(entry)
     }
@@ -82,8 +95,9 @@ impl Clerk<'_> {
         self.0.membership.erasures.get(id).ok_or_else(unknown)
     }
 
-    /// Whoever confirms an order must be able to see all that it would destroy or keep out.
-    fn check_confirmable(&self, case: &Case, is_by_the_fleet: bool) -> Result<(), Refusal> {
+    /// Whoever confirms an order must be able to see all that it would destroy or keep out, and no verdict that has
+    /// reached them may contradict it.
+    fn check_confirmable(&self, kin: &mut Kin, case: &Case, is_by_the_fleet: bool) -> Result<(), Refusal> {
         let (membership, order) = (self.0.membership, &case.dossier().order);
         let is_of_this_camp = membership
             .get(order.act.by)
@@ -108,7 +122,13 @@ impl Clerk<'_> {
                 ));
             }
         }
-        Ok(())
+        match kin.two_people_among(&order.entries) {
+            Some([one, other]) => invalid(format!(
+                "staff have ruled that {one} and {other} are different people, and it would destroy both: undo it, and \
+                 order a new one"
+            )),
+            None => Ok(()),
+        }
     }
 
     /// Returns the erasure that the ruling is about, and the step to announce unless that has been taken already.
@@ -121,14 +141,13 @@ impl Clerk<'_> {
         if !self.is_at_a_shelter() {
             return Err(Refusal::NotAShelter);
         }
-        let me = self.0.local.me.device;
+        let (me, kin) = (self.0.local.me.device, &mut Kin::new(&self.0));
         let (step, dossier) = match ruling {
             ErasureRuling::Order(erase) => {
                 if !(1..=MAX_ERASED_ENTRIES).contains(&erase.entries.len()) {
                     return invalid(format!("an erasure names from 1 to {MAX_ERASED_ENTRIES} entries"));
                 }
-                let traced = erase.entries.into_iter().map(|entry| Ok((entry.clone(), self.traces(&entry)?)));
-                let entries = traced.collect::<Result<BTreeMap<_, _>, Refusal>>()?;
+                let entries = self.traced(kin, erase.entries)?;
                 let is_the_same = |case: &Case| {
                     let order = &case.dossier().order;
                     case.state() != ErasureState::Undone
@@ -137,6 +156,12 @@ impl Clerk<'_> {
                 };
                 if let Some((id, _)) = self.0.membership.erasures.iter().find(|(_, case)| is_the_same(case)) {
                     return Ok((id, None));
+                }
+                if let Some([one, other]) = kin.two_people_among(&entries) {
+                    return invalid(format!(
+                        "staff have ruled that {one} and {other} are different people, so nothing was erased: look at \
+                         the person's entries again, and erase one person at a time"
+                    ));
                 }
                 (Step::Ordered, Dossier::of_order(secret, Order { act: self.act(erase.staff)?, nonce, entries }))
             }
@@ -150,7 +175,7 @@ impl Clerk<'_> {
                 if case.state() == ErasureState::Final {
                     return Ok((id, None));
                 }
-                self.check_confirmable(case, fleets.is_some())?;
+                self.check_confirmable(kin, case, fleets.is_some())?;
                 if fleets.is_none() && case.is_confirmed_by(me) {
                     return Ok((id, None));
                 }
@@ -164,22 +189,11 @@ impl Clerk<'_> {
         }
     }
 
-    /// The records that have ever been linked to an order's entries or import keys.
-    fn linked(&self, order: &Order) -> BTreeSet<RecordId> {
-        let (disk, index) = (self.0.local.disk, self.0.local.log.index());
-        let keys = order.entries.iter().filter(|(entry, _)| entry.guest.is_none()).flat_map(|(_, keys)| keys);
-        let named = order.entries.keys().cloned().chain(keys.map(|key| EntryId::imported_as(key)));
-        named.flat_map(|entry| index.linked_to(disk, &entry)).map(|other| other.record).collect()
-    }
-
-    fn as_straggler(&self, id: RecordId) -> Option<Straggler> {
-        let (erasures, entry) = (&self.0.membership.erasures, EntryId::from(id));
-        let record = self.record(id).filter(|_| !erasures.hides(&entry))?;
-        let of = Screen(erasures).subject_of(&self.0.summary(id, &record))?;
-        Some(Straggler { names: self.names(&entry).into_iter().collect(), entry, of })
-    }
-
     pub fn describe(&self, id: ErasureId) -> Result<Erasure, Refusal> {
+        self.describe_with(&mut Kin::new(&self.0), id)
+    }
+
+    fn describe_with(&self, kin: &mut Kin, id: ErasureId) -> Result<Erasure, Refusal> {
         let (membership, case) = (self.0.membership, self.case(id)?);
         let (dossier, state) = (case.dossier(), case.state());
         let act = |act: &Act| ErasureAct {
@@ -190,28 +204,31 @@ impl Clerk<'_> {
             revoked: membership.is_revoked(act.by),
         };
         let is_open = matches!(state, ErasureState::Ordered | ErasureState::Confirmed) && self.is_at_a_shelter();
-        let listed = |entry: &EntryId| match is_open && !self.is_destroyed(entry) {
+        let named = |entry: &EntryId| match is_open && !self.is_destroyed(entry) {
             true => ErasedEntry { entry: entry.clone(), names: self.names(entry).into_iter().collect() },
             false => ErasedEntry { entry: entry.clone(), names: Vec::new() },
         };
         let has_stragglers = state != ErasureState::Undone && self.is_at_a_shelter();
-        let linked = if has_stragglers { self.linked(&dossier.order) } else { BTreeSet::new() };
+        let stragglers = if has_stragglers { kin.stragglers_of(&dossier.order) } else { BTreeMap::new() };
+        let listed = |(entry, of)| Straggler { names: self.names(&entry).into_iter().collect(), entry, of };
         Ok(Erasure {
             id,
             digest: dossier.digest(),
             state,
-            entries: dossier.order.entries.keys().map(listed).collect(),
-            stragglers: linked.into_iter().filter_map(|id| self.as_straggler(id)).collect(),
+            entries: dossier.order.entries.keys().map(named).collect(),
+            stragglers: stragglers.into_iter().map(listed).collect(),
             ordered: act(&dossier.order.act),
             confirmed: dossier.confirmation.as_ref().map(|confirmation| act(&confirmation.act)),
             by_fleet_key: dossier.confirmation.as_ref().is_some_and(|it| it.is_the_fleets),
             undone: case.undo().map(act),
-            cannot_confirm: self.check_confirmable(case, false).err().map(|refusal| refusal.to_string()),
+            still_hidden: state == ErasureState::Undone && dossier.order.entries.keys().any(|entry| kin.hides(entry)),
+            cannot_confirm: self.check_confirmable(kin, case, false).err().map(|refusal| refusal.to_string()),
         })
     }
 
     pub fn list(&self) -> floodline_api::Erasures {
-        let all = self.0.membership.erasures.iter().filter_map(|(id, _)| self.describe(id).ok());
+        let kin = &mut Kin::new(&self.0);
+        let all = self.0.membership.erasures.iter().filter_map(|(id, _)| self.describe_with(kin, id).ok());
         let mut erasures = Vec::from_iter(all);
         erasures.sort_by_key(|erasure| Reverse(erasure.ordered.at));
         floodline_api::Erasures { erasures }
@@ -227,7 +244,8 @@ impl Clerk<'_> {
             return BTreeSet::new();
         }
         let orders = erasures.iter().map(|(_, case)| &case.dossier().order);
-        let records = orders.flat_map(|order| order.entries.keys().map(|it| it.record).chain(self.linked(order)));
+        let mut kin = Kin::new(&self.0);
+        let records = orders.flat_map(|order| kin.ever_tied_to(order)).map(|entry| entry.record);
         records.filter(|&id| self.record(id).is_some()).collect()
     }
 }

@@ -4,6 +4,7 @@
 //! that is pledged becomes a *tombstone*, an empty body that stands in its place. The write keeps its signature, its
 //! position and its receipts, and the other texts of its bundle are untouched. A copy that nobody counts on is dropped.
 
+use floodline_api::MESSAGE;
 use floodline_disk::{Disk, DiskError, Table};
 use floodline_membership::condemned::{Condemned, SharedCondemned};
 use floodline_record::{Body, Record, RecordId, UpdateId};
@@ -64,7 +65,9 @@ pub(super) fn remains(condemned: &Condemned, table: Table, key: &[u8], row: &[u8
     let record = || RecordId::from_key(key).filter(|&record| condemned.touches(record));
     match table {
         Table::Cache => {
-            let id = record()?;
+            // Any record may have a copy of a message from an erased person's page.
+            let has_a_message = || row.windows(MESSAGE.len()).any(|bytes| bytes == MESSAGE.as_bytes());
+            let id = record().or_else(|| RecordId::from_key(key).filter(|_| has_a_message()))?;
             rewritten(row, |(_, copy): &mut (Pinning, Record)| condemned.strip(id, copy))
         }
         Table::CacheJournal => Cache::page_with(row, |update| condemned.stripped(update)).map(Remains::Row),

@@ -1,11 +1,14 @@
 //! Erasing a person. `clerk` makes the rulings, and `screen` keeps erased entries out of every reply and every write.
-//! `witness` decides when this device may make an erasure final.
+//! Both ask `kin` which entries are that person's. `witness` decides when this device may make an erasure final.
 //! Once an erasure is final, `disk` keeps them out of every row that is stored, and `sweep` stores the older rows again.
 
 mod clerk;
 #[cfg(test)]
 mod destruction_tests;
 mod disk;
+mod kin;
+#[cfg(test)]
+mod kin_tests;
 mod screen;
 mod sweep;
 #[cfg(test)]

@@ -1,8 +1,8 @@
 //! The one rule for what an erasure hides. Every reply passes through it, and every client's write is checked by it.
 //!
-//! It hides the entries that an erasure names, and their *stragglers*: records whose own creates say that they are of the
-//! same person, such as a sighting that was on its way when the erasure was ordered. A later link hides nothing, or any
-//! phone could hide anybody by linking them to an erased person.
+//! It hides the entries that an erasure names, and their *stragglers*: entries that were made as the same person's, such
+//! as a sighting that was on its way when the erasure was ordered. Links to a hidden entry stay, since they are what other
+//! people's records say of themselves.
 
 use std::collections::BTreeMap;
 
@@ -13,77 +13,67 @@ use floodline_membership::erasures::Erasures;
 use floodline_record::RecordId;
 use serde_json::Value;
 
-#[derive(Clone, Copy)]
-pub(crate) struct Screen<'a>(pub &'a Erasures);
+use super::kin::Kin;
+use crate::client::Presenter;
 
-impl Screen<'_> {
-    /// The hidden entry that a create with these fields is of. `is_ruled_out` says if staff have since denied a link.
-    fn subject_of_create<'v>(
-        self,
-        about: Option<RecordId>,
-        fields: impl Iterator<Item = (&'v String, &'v Value)>,
-        is_ruled_out: impl Fn(&EntryId) -> bool,
-    ) -> Option<EntryId> {
-        let named = fields.filter_map(|(field, value)| match field.strip_prefix(SAME) {
-            Some(other) => other.parse().ok().filter(|_| !is_explicit_false(value)),
-            None => value.as_str().filter(|_| field == IMPORT_KEY).map(EntryId::imported_as),
-        });
-        named.chain(about.map(EntryId::from)).find(|entry| self.0.hides(entry) && !is_ruled_out(entry))
+pub(crate) struct Screen<'a> {
+    erasures: &'a Erasures,
+    kin: Kin<'a>,
+    /// Otherwise reads, lists and links keep what is erased, and only flag it.
+    is_screened: bool,
+}
+
+impl<'a> Screen<'a> {
+    /// It remembers what it has read, so make one for each request.
+    pub fn new(presenter: &'a Presenter<'a>, is_screened: bool) -> Self {
+        Self { erasures: &presenter.membership.erasures, kin: Kin::new(presenter), is_screened }
     }
 
-    /// The hidden entry or import key of which this record is a straggler.
-    pub fn subject_of(self, view: &RecordView) -> Option<EntryId> {
-        let values = view.fields.iter().flat_map(|(field, values)| values.iter().map(move |value| (field, value)));
-        let created = values.filter(|(_, it)| it.by.is_some_and(|by| view.is_create(by)));
-        let is_ruled_out =
-            |other: &EntryId| view.values(&format!("{SAME}{other}")).any(|it| is_explicit_false(&it.value));
-        self.subject_of_create(view.about, created.map(|(field, it)| (field, &it.value)), is_ruled_out)
+    /// Whether that field of that record is a named entry's, or is a copy of a message from one's page.
+    fn hides_field(&self, record: RecordId, field: &str) -> bool {
+        self.erasures.hides(&EntryId::owning(record, field))
+            || EntryId::sending(field).is_some_and(|subject| self.erasures.hides(&subject))
     }
 
-    /// Whether that field of that record is a hidden entry's.
-    fn hides_field(self, record: RecordId, field: &str) -> bool {
-        self.0.hides(&EntryId::owning(record, field))
+    /// Notes in a view which of its entries are hidden.
+    fn flag(&mut self, view: &mut RecordView) {
+        view.is_erased = self.kin.hides_record(view);
+        view.erased = self.kin.hidden_guests(view);
+        view.fields.retain(|field, _| EntryId::sending(field).is_none_or(|subject| !self.kin.hides(&subject)));
     }
 
-    /// Takes the hidden guests, and the links to hidden entries, out of a view. Returns whether any of it may be shown.
-    fn admits(self, view: &mut RecordView) -> bool {
-        let id = view.id;
-        if self.0.hides(&id.into()) || self.subject_of(view).is_some() {
-            return false;
+    /// Takes the hidden guests out of a view. Returns whether any of it may be shown.
+    fn admits(&mut self, view: &mut RecordView) -> bool {
+        self.flag(view);
+        if view.is_erased || view.erased.is_empty() {
+            return !view.is_erased;
         }
-        let is_link_to_hidden =
-            |field: &str| EntryId::linked_by(id, field).is_some_and(|(_, other)| self.0.hides(&other));
-        view.fields.retain(|field, _| !is_link_to_hidden(field));
-        let guests = self.0.hidden_guests(id);
-        if guests.is_empty() {
-            return true;
-        }
-        let stays = |field: &String| !self.hides_field(id, field);
+        let (id, erased) = (view.id, &view.erased);
+        let stays =
+            |field: &String| EntryId::owning(id, field).guest_field().is_none_or(|it| !erased.contains_key(&it));
         view.fields.retain(|field, _| stays(field));
         view.pending.retain(stays);
         view.pending_values.retain(|field, _| stays(field));
         view.withheld.retain(|field, _| stays(field));
         view.departed.retain(|field, _| stays(field));
         view.left_as.retain(|field, _| stays(field));
-        view.erased = guests.into_iter().filter_map(|(guest, prints)| Some((guest.guest_field()?, prints))).collect();
         true
     }
 
-    fn strip(self, record: RecordId, edit: &mut Edit) {
+    fn strip(&self, record: RecordId, edit: &mut Edit) {
         edit.set.retain(|field, _| !self.hides_field(record, field));
         edit.unset.retain(|field| !self.hides_field(record, field));
         edit.add.retain(|field, _| !self.hides_field(record, field));
     }
 
-    pub fn admits_stranded(self, write: &mut StrandedWrite) -> bool {
-        let is_a_straggler =
-            write.kind.is_some() && self.subject_of_create(write.about, write.changes.set.iter(), |_| false).is_some();
+    pub fn admits_stranded(&mut self, write: &mut StrandedWrite) -> bool {
+        let is_a_straggler = write.kind.is_some() && self.would_straggle(write.about, &write.changes.set);
         self.strip(write.record, &mut write.changes);
         self.strip(write.record, &mut write.again);
-        !is_a_straggler && !self.0.hides(&write.record.into())
+        !is_a_straggler && !self.erasures.hides(&write.record.into())
     }
 
-    fn reading(self, id: RecordId, reading: Reading) -> Reading {
+    fn reading(&mut self, id: RecordId, reading: Reading) -> Reading {
         match reading {
             Reading::Whole(mut view) | Reading::Partial(mut view) => match self.admits(&mut view) {
                 false => Reading::Erased,
@@ -99,27 +89,34 @@ impl Screen<'_> {
     }
 
     /// `asked` is the record of a read.
-    pub fn reply(self, asked: Option<RecordId>, mut reply: Reply) -> Reply {
-        if self.0.is_empty() {
+    pub fn reply(mut self, asked: Option<RecordId>, mut reply: Reply) -> Reply {
+        if self.erasures.is_empty() {
             return reply;
         }
         match &mut reply {
+            Reply::Reading(Reading::Whole(view) | Reading::Partial(view)) if !self.is_screened => self.flag(view),
+            Reply::Listing(listing) if !self.is_screened => listing.records.iter_mut().for_each(|view| self.flag(view)),
+            Reply::Links(_) if !self.is_screened => {}
             Reply::Reading(reading) => {
                 *reading = self.reading(asked.unwrap_or_default(), std::mem::replace(reading, Reading::Erased))
             }
             Reply::Found(found) => found.hits.retain_mut(|hit| {
-                !self.hides_field(hit.record, &hit.field) && hit.summary.as_mut().is_none_or(|view| self.admits(view))
+                let entry = EntryId::of_field(hit.record, &hit.field);
+                match &mut hit.summary {
+                    Some(view) => self.admits(view) && !view.has_erased(&entry),
+                    None => !self.kin.hides(&entry),
+                }
             }),
             Reply::Listing(listing) => listing.records.retain_mut(|view| self.admits(view)),
             Reply::Changes(page) => {
                 page.erased.extend(page.records.extract_if(.., |view| !self.admits(view)).map(|view| view.id))
             }
             // An import finds its earlier record by a key, and must learn that the record has been erased.
-            Reply::Links(links) => {
-                links.pairs.retain(|(one, other)| one.is_a_key() || !(self.0.hides(one) || self.0.hides(other)))
-            }
+            Reply::Links(links) => links
+                .pairs
+                .retain(|(one, other)| one.is_a_key() || !(self.erasures.hides(one) || self.erasures.hides(other))),
             Reply::Stranded(stranded) => {
-                stranded.writes.iter_mut().for_each(|write| crate::client::screened(self, write))
+                stranded.writes.iter_mut().for_each(|write| crate::client::screened(&mut self, write))
             }
             // An erasure must not lift a mark, which also covers the person's entries that nobody has linked.
             Reply::Marks(_) => {}
@@ -131,13 +128,14 @@ impl Screen<'_> {
     }
 
     /// The answer to a request that is about an erased entry, which needs nothing else of the device.
-    pub fn preempt(self, request: &Request) -> Option<Result<Reply, Refusal>> {
-        if self.0.is_empty() {
+    pub fn preempt(mut self, request: &Request) -> Option<Result<Reply, Refusal>> {
+        if self.erasures.is_empty() {
             return None;
         }
         let is_refused = match request {
             Request::Read(record) | Request::Fetch(record) => {
-                return self.0.hides(&(*record).into()).then_some(Ok(Reply::Reading(Reading::Erased)));
+                let is_hidden = self.is_screened && self.erasures.hides(&(*record).into());
+                return is_hidden.then_some(Ok(Reply::Reading(Reading::Erased)));
             }
             Request::Create(create) => self.would_straggle(create.about, &create.fields),
             Request::Edit(record, edit) => {
@@ -149,7 +147,12 @@ impl Screen<'_> {
         is_refused.then_some(Err(Refusal::Erased))
     }
 
-    fn would_straggle(self, about: Option<RecordId>, fields: &BTreeMap<String, Value>) -> bool {
-        self.subject_of_create(about, fields.iter(), |_| false).is_some()
+    /// Whether a create with these fields would be a hidden person's.
+    fn would_straggle(&mut self, about: Option<RecordId>, fields: &BTreeMap<String, Value>) -> bool {
+        let is_erased_import = |key: &str| self.erasures.hides(&EntryId::imported_as(key));
+        let linked = fields.iter().filter(|(_, value)| !is_explicit_false(value));
+        let linked = linked.filter_map(|(field, _)| field.strip_prefix(SAME)?.parse().ok());
+        fields.get(IMPORT_KEY).and_then(Value::as_str).is_some_and(is_erased_import)
+            || linked.chain(about.map(EntryId::from)).any(|subject| self.kin.hides(&subject))
     }
 }

@@ -47,7 +47,7 @@ use self::rows::Rows;
 pub(super) use self::rows::{MAX_SHORT_NOTE_CHARS, is_withheld, is_yes_or_no};
 use self::stored::Mark;
 pub use self::stored::{IMPORTED, date_of_row};
-pub use self::twins::{Keyless, Twins};
+pub use self::twins::{Keyless, TwinGuest, Twins};
 use super::understanding::Reader;
 use super::{CODE_DIGITS, Fate, Import, Progress, ROWS_AHEAD, Subject, pfif, pfif_in};
 use crate::device::Device;
@@ -395,9 +395,18 @@ async fn records_by_place(device: &Device, rows: &Rows, kind: Kind) -> Outcome<B
     let by_source: BTreeMap<_, _> = rows.good.iter().map(|row| (row.source[0], row.digests[Cell::Place])).collect();
     let mut records: BTreeMap<_, BTreeSet<_>> =
         by_digest.values().map(|place| (place.clone(), BTreeSet::new())).collect();
+    let by_place = BTreeMap::from_iter(rows.good.iter().map(|row| (row.place_key(), row)));
     let mut all = device.every(kind);
     while let Some(summary) = all.next().await? {
         let view = device.filled_in(summary, |field| field == "place").await?;
+        // An erased guest has no marks, and may have been all that their renamed roster had of the file.
+        if !view.erased.is_empty() {
+            let (keys, camp) = (Twins::record_keys(&view), floodline_api::Place::of(&view).camp);
+            let was_there = |row| twins::roster_keys(row, &camp).iter().any(|key| keys.contains(key));
+            for (place, _) in by_place.iter().filter(|(_, row)| was_there(row)) {
+                records.entry(place.clone()).or_default().insert(view.id);
+            }
+        }
         let naming =
             named.range((view.id, String::new())..).take_while(|(id, _)| *id == view.id).map(|(_, place)| place);
         let marks = view.fields.iter().flat_map(|(field, values)| values.iter().filter_map(|it| Mark::read(field, it)));

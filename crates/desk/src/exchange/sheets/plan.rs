@@ -13,7 +13,7 @@ use super::matching::{Match, fields_for, match_rows, singles_out};
 use super::merge::{Merged, merge, value_of, withholding};
 use super::rows::{Row, Rows};
 use super::stored::{Mark, Stored};
-use super::twins::{Origins, PILE};
+use super::twins::{Origins, PILE, Twins, roster_keys};
 use super::{Context, Namesakes, wording};
 use crate::entry::{LEFT_BY, SINCE, has_expired};
 use crate::exchange::Fate;
@@ -113,11 +113,12 @@ pub fn plan<'a>(
     let mut erased = BTreeMap::<_, Vec<_>>::new();
     for view in records().filter(|view| !view.erased.is_empty()) {
         taken.extend(view.erased.keys().map(|field| (Roster::Existing(view.id), field.clone())));
-        erased.entry(key(Place::of(view))).or_default().push(view);
+        // A roster that has been renamed is still known by the place under which it was imported.
+        Twins::record_keys(view).into_iter().for_each(|key| erased.entry(key).or_default().push(view));
     }
     let has_erased = !erased.is_empty();
     let is_erased = move |row: &Row| {
-        let mut rosters = erased.get(&(comparable(&row.camp), row.place_key())).into_iter().flatten();
+        let mut rosters = roster_keys(row, &row.camp).into_iter().filter_map(|key| erased.get(&key)).flatten();
         rosters.any(|it| it.erased.values().any(|names| names.contains(&name_print(it.id, &row.texts[Cell::Name]))))
     };
     let name_at = |it: &Stored| (comparable(&it.place.name), comparable(&it.texts[Cell::Name]));

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+pub use floodline_api::rows::IMPORTED;
+use floodline_api::rows::row_in_mark;
 use floodline_api::{EntryId, GUEST, Kind, Place, RecordView, UpdateId, ValueView};
 use floodline_sheets::{normalise, one_line};
 use serde_json::{Map, Value, json};
@@ -12,9 +14,6 @@ use crate::entry::{CHECKED_OUT, Entry, LEFT_BY, NOTES, SAME, WITHHELD};
 use crate::fields::{field, text, values_here};
 use crate::unscreened::SCREENED;
 use crate::words::term;
-
-/// Begins the name of each mark that an import leaves on a guest or a supply.
-pub const IMPORTED: &str = "imported";
 
 /// What an import notes of a row, so that the same cells are not taken for news again.
 #[derive(Debug)]
@@ -42,10 +41,10 @@ impl<'a> Mark<'a> {
     }
 
     pub fn read(field: &'a str, stored: &ValueView) -> Option<Self> {
-        let digests = Digests::parse(stored.value[0].as_str()?)?;
+        let (key, digests) = row_in_mark(field, &stored.value)?;
         let first = stored.value[1].as_i64().filter(|_| digests[Cell::Updated] != 0);
         Some(Self {
-            key: field.rsplit('/').next().filter(|key| key.contains('.')),
+            key,
             by: stored.by,
             // The first importer noted only the start of a date, which may have been a whole day.
             as_of: first.map(|first| AsOf { first, last: stored.value[2].as_i64().unwrap_or(first + 86_399) }),
@@ -200,6 +199,15 @@ impl<'a> Stored<'a> {
         let Some(guest) = self.id.guest_field().filter(|_| self.guest().is_some()) else { return false };
         let notes = fields_under(self.view, self.id.mark(NOTES)).flat_map(|(_, values)| values);
         notes.chain(values_here(self.view, &guest)).all(|value| self.is_imported(value))
+    }
+
+    /// Whether it is a guest of whom imports alone have said anything, even if one has checked them out.
+    pub fn is_only_imported(&self) -> bool {
+        let Some(left) = self.id.guest_field().and_then(|guest| self.view.departed.get(&guest)) else {
+            return self.is_as_listed();
+        };
+        let mut notes = fields_under(self.view, self.id.mark(NOTES)).flat_map(|(_, values)| values);
+        self.values(&self.id.mark(LEFT_BY)).any(|mark| mark.by == Some(left.by)) && notes.all(|it| self.is_imported(it))
     }
 
     /// Whether it is a guest to whom nothing but imports and casework has happened.

@@ -119,7 +119,7 @@ impl Twins {
             return;
         }
         let mut followers = Vec::new();
-        for stored in Stored::all_in(view, now).iter().filter(|it| self.is_redundant(it)) {
+        for stored in Stored::all_in(view, now).iter().filter(|it| !view.has_erased(&it.id) && self.is_redundant(it)) {
             let kept = self.groups_of(stored).map(|group| &group.kept).min().map(|kept| kept.id.clone());
             followers.extend(kept.and_then(|kept| self.copies.get(&kept)).map(|kept| (stored.id.clone(), kept)));
         }

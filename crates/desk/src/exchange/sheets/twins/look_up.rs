@@ -7,7 +7,7 @@ use floodline_api::{
 };
 use futures_util::future::try_join_all;
 
-use super::{Twins, keyless, notes_for_a_count, sharing_a_key};
+use super::{TwinGuest, Twins, keyless, notes_for_a_count, sharing_a_key};
 use crate::device::Device;
 use crate::exchange::IMPORTED;
 use crate::fields::setting;
@@ -87,34 +87,28 @@ impl Twins {
         Ok(Self::among(rest.chain(whole.values()), device.now()))
     }
 
-    /// Each guest among these entries, with each of their twins, and whether neither is redundant.
-    pub async fn of_guests(device: &Device, ids: &[EntryId]) -> Outcome<Vec<(EntryId, EntryId, bool)>> {
-        let guests = BTreeSet::from_iter(ids.iter().filter(|id| id.guest.is_some() && !id.is_a_key()));
-        let mut rosters = Vec::new();
-        for roster in under_the_same_keys(device, guests.iter().map(|id| id.record.into()).collect()).await? {
-            rosters.extend(device.read(roster).await?.filter(|view| view.kind == Some(Kind::Roster)));
+    /// Each guest who has a twin, on these rosters and on those that were imported under the same keys.
+    pub async fn of_guests_on(device: &Device, rosters: BTreeSet<RecordId>) -> Outcome<BTreeMap<EntryId, TwinGuest>> {
+        let mut views = Vec::new();
+        for roster in under_the_same_keys(device, rosters.into_iter().map(EntryId::from).collect()).await? {
+            views.extend(device.read(roster).await?.filter(|view| view.kind == Some(Kind::Roster)));
         }
-        let (twins, redundant) = Self::among(rosters.iter(), device.now());
-        let mut pairs = BTreeSet::new();
-        for group in twins.groups.values() {
-            let all = || group.others.iter().chain([&group.kept.id]);
-            for id in all().filter(|id| guests.contains(id)) {
-                pairs.extend(all().filter(|twin| twin.record != id.record).map(|twin| (id, twin)));
-            }
-        }
-        let is_listed = |id| !redundant.contains(id);
-        Ok(pairs.into_iter().map(|(id, twin)| (id.clone(), twin.clone(), is_listed(id) && is_listed(twin))).collect())
+        Ok(Self::among(views.iter(), device.now()).0.guests)
     }
 
     /// Reads a record for what its entries say, allowing for their twins. It is not for making an edit from.
     pub async fn read(device: &Device, id: RecordId) -> Outcome<Option<RecordView>> {
+        Ok(Self::read_with_twins(device, id).await?.map(|(view, _)| view))
+    }
+
+    pub async fn read_with_twins(device: &Device, id: RecordId) -> Outcome<Option<(RecordView, Self)>> {
         let Some(mut view) = device.read(id).await? else { return Ok(None) };
         let (twins, _) = Self::around(device, vec![&view]).await?;
         twins.follow_the_kept(&mut view, device.now());
         twins.add_notes(&mut view, device.now());
         twins.add_amounts(&mut view);
         twins.add_beds(&mut view, device.now());
-        Ok(Some(view))
+        Ok(Some((view, twins)))
     }
 
     /// Rosters without the guests who are listed on another, and supplies with their twins' amounts. A record that has

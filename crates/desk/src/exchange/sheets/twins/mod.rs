@@ -10,6 +10,7 @@
 //! A page or a search may have only one of two twins, so those ask [`Twins::around`], which looks up the rest.
 
 mod copies;
+mod guests;
 mod keyless;
 mod look_up;
 mod origin;
@@ -22,6 +23,7 @@ use floodline_api::{EntryId, IMPORT_KEY, ITEM, Kind, Place, RecordId, RecordView
 use floodline_sheets::comparable;
 
 use self::copies::Twin;
+pub use self::guests::TwinGuest;
 pub use self::keyless::Keyless;
 use self::origin::written_key;
 pub(super) use self::origin::{Origins, PILE};
@@ -29,6 +31,7 @@ use self::stock::Stocks;
 pub(super) use self::stock::{is_a_twins, notes_for_a_count};
 use super::cells::{Cell, digest};
 use super::merge::is_marked;
+use super::rows::Row;
 use super::stored::{IMPORTED, Mark, Stored, cell_text};
 use crate::fields::{field, text};
 use crate::ids::fingerprint;
@@ -40,6 +43,8 @@ pub struct Twins {
     stocks: Stocks,
     /// What each entry that has a twin says.
     copies: BTreeMap<EntryId, Twin>,
+    /// Each guest who has a twin, even if they have been erased.
+    pub guests: BTreeMap<EntryId, TwinGuest>,
 }
 
 /// The least of a group's is that of the entry which is kept.
@@ -69,15 +74,13 @@ fn is_later(mark: &Mark, as_of: Option<i64>) -> bool {
     mark.as_of.zip(as_of).is_some_and(|(ours, theirs)| ours.first > theirs)
 }
 
-/// What twins have in common: a row of one file, or equal rows of two versions of a file. They are always in one camp,
-/// since two camps may each load the same allocation for a "Gym" of their own.
+/// What twins have in common.
 fn keys<'a>(stored: &'a Stored) -> impl Iterator<Item = String> + 'a {
     stored.marks.iter().flat_map(|mark| row_keys(stored, mark)).chain(entry_key(stored))
 }
 
 fn row_keys(stored: &Stored, mark: &Mark) -> Vec<String> {
-    let rows = mark.key.map(String::from).into_iter().chain([format!("{} {:?}", mark.digests, stored.id.guest)]);
-    rows.map(|row| format!("{row} {}", comparable(&stored.place.camp))).collect()
+    floodline_api::row_keys(&stored.place.camp, stored.id.guest.as_deref().unwrap_or_default(), mark.key, &mark.digests)
 }
 
 /// Stands for a roster's place, or for a supply's place and item. An import writes it as the `IMPORT_KEY` of each record
@@ -86,13 +89,18 @@ pub(super) fn record_key(place: &Place, item: &str) -> String {
     fingerprint([&place.camp, &place.name, item].map(comparable).iter().map(String::as_str))
 }
 
-/// What guests have in common whose rows differ only in a bed, a date or notes. A guest's field has its name from their
-/// place, name, age and id. With no age, another bed or note may be a namesake's.
+/// The [`Twins::record_keys`] of a roster that is or was at a row's place in that camp.
+pub(super) fn roster_keys(row: &Row, camp: &str) -> [String; 2] {
+    let place = Place { name: row.texts[Cell::Place].clone(), camp: camp.into() };
+    [record_key(&place, ""), written_key(&comparable(camp), &row.digests, false)]
+}
+
 fn entry_key(stored: &Stored) -> Option<String> {
-    let (guest, Mark { digests, .. }) = (stored.id.guest.as_ref()?, stored.marks.first()?);
-    let has_no_age = stored.marks.iter().all(|mark| mark.digests[Cell::Age] == 0);
-    let details = has_no_age.then_some([Cell::Bed, Cell::Notes].map(|cell| digests[cell]));
-    Some(format!("{guest} {} {} {details:?}", comparable(&stored.place.camp), digests[Cell::Sex]))
+    floodline_api::guest_key(
+        &stored.place.camp,
+        stored.id.guest.as_ref()?,
+        stored.marks.iter().map(|mark| &mark.digests),
+    )
 }
 
 fn guest_field(stored: &Stored) -> String {
@@ -132,11 +140,14 @@ impl Twins {
     /// The twins among these whole rosters or supplies, and those of their entries that are redundant.
     pub fn among<'a>(views: impl Iterator<Item = &'a RecordView>, now: i64) -> (Self, BTreeSet<EntryId>) {
         // Nearly every place has one record, whose entries then need not be looked at.
-        let (stored, mut twins): (Vec<_>, _) =
-            (sharing_a_key(views).into_values().flat_map(|view| Stored::all_in(view, now)).collect(), Self::default());
-        stored.iter().for_each(|it| twins.note(it));
-        stored.iter().for_each(|it| twins.note_copy(it));
-        let redundant = stored.iter().filter(|it| twins.is_redundant(it)).map(|it| it.id.clone()).collect();
+        let (views, mut twins) = (Vec::from_iter(sharing_a_key(views).into_values()), Self::default());
+        let stored = Vec::from_iter(views.iter().flat_map(|view| Stored::all_in(view, now)));
+        // An erased guest is nobody's stand-in, and lends nobody a note.
+        let shown = || stored.iter().filter(|it| !it.view.has_erased(&it.id));
+        shown().for_each(|it| twins.note(it));
+        shown().for_each(|it| twins.note_copy(it));
+        let redundant = shown().filter(|it| twins.is_redundant(it)).map(|it| it.id.clone()).collect();
+        twins.guests = TwinGuest::among(&views, &stored, &redundant);
         (twins, redundant)
     }
 
