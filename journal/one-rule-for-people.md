@@ -30,3 +30,16 @@ Sparing a guest's age would mean rewriting the value that also holds their name.
 - **Joining twins by every shared key** would have merged two namesakes of one age whose rows changed places between two versions of a file. A shared row now outranks a shared field name.
 - **Putting every copy on a person's page** would have shown each guest of a twin roster twice, and a mark would have been written on the spare copy, which puts it on the lists. A spare copy that nobody has used is left out.
 - **The desk needed only the records to pair copies.** The seeded test `random_erasures.rs` found that a namesake lost their protection when an erasure took two copies of a guest. The keys had gone with the marks. The desk now also takes them from the order.
+
+## Cost
+
+These are the laptop's processor times, from three alternate runs of each program on a busy 32-core machine. The old program is a release build of 0.3.0, and the new one an optimised development build, which counts against it.
+
+| request | before | after |
+| --- | --- | --- |
+| A kiosk search for a person with 1,000 sightings | 35.0, 28.1, 28.0 s | 0.97, 0.82, 0.80 s |
+| The first totals on that laptop | 0.93, 1.58, 0.49 s | 0.28, 0.28, 0.22 s |
+| Listing 250 linked sightings while an erasure stands | 6.4, 7.3, 5.4 ms | 10.4, 6.7, 6.0 ms |
+| Reading a roster of 600 imported guests, one of them erased | 8.0, 9.2, 7.3 ms | 13.0, 10.0, 8.8 ms |
+
+Sorting entries into people now takes about linear time, and is done once for each graph. Deciding a person's latest news, in `news/order.rs`, still compares each two of their accounts.

@@ -93,9 +93,10 @@ impl<'a> Order<'a> {
         self.accounts[account].entry.says("dead")
     }
 
-    /// Whether the writer of `one` knew of `other`. Only a writer who was shown a death itself knew of it.
+    /// Whether the writer of `one` knew of `other`, from any copy. Only a writer who was shown a death itself knew of it.
     fn knew_of(&self, one: usize, other: usize) -> bool {
-        (if self.is_a_death(other) { &self.listed } else { &self.shown })[one].contains(&other)
+        let known = &(if self.is_a_death(other) { &self.listed } else { &self.shown })[one];
+        self.tellings[other].iter().any(|telling| known.contains(telling))
     }
 
     /// An account is later than what its writer had been shown, unless it says when the person was seen.

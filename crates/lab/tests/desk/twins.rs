@@ -310,18 +310,21 @@ fn another_shelters_copy_of_a_row_does_not_bring_back_a_death_that_was_corrected
 #[test]
 fn a_death_on_another_shelters_copy_reaches_a_reunited_family_and_a_camp_that_saw_him() {
     let [north, mut south, mut east] = Laptop::three_camps();
-    let rows = |status| format!("camp,place,name,age,status\nNorth,Gym,Kofi Mensah,40,{status}\n");
+    let row = |name, status| format!("North,Gym,{name},40,{status}\n");
+    let rows =
+        |status| format!("camp,place,name,age,status\n{}{}", row("Kofi Mensah", status), row("Omar Said", status));
     [&north, &south].into_iter().for_each(|laptop| drop(import(laptop, "rosters", &rows(""))));
-    let guest = entry_of(&north, "Kofi Mensah");
+    let [kofi, omar] = ["Kofi Mensah", "Omar Said"].map(|name| entry_of(&north, name));
     east.exchange_with(&north);
-    east.sighting_of(&guest, &[("name", "Kofi Mensah"), ("status", "alive"), ("place", "Clinic")]);
+    let seen = east.sighting_of(&omar, &[("name", "Omar Said"), ("status", "alive"), ("place", "Clinic")]);
     let report = north.report(&[("name", "Kofi Mensah"), ("age", "40")]);
-    north.record(report).judge(&guest, true);
+    north.record(report).judge(&kofi, true);
     north.record(report).send("/reunite", &[]);
+    until("North has East's sighting", || !north.values(seen, "place").is_empty());
     crate::telling::next_second();
     import(&south, "rosters", &rows("dead"));
     // North and East keep running, since a start would make them look at everything again.
     south.exchange_with(&north);
     until("the family's card tells of it", || north.page("/waiting").text().contains("Dead"));
-    until("East is told", || east.page("/messages").text().contains("Kofi Mensah"));
+    until("East is told", || east.page("/messages").text().contains("Dead"));
 }
