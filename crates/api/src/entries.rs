@@ -80,6 +80,14 @@ impl EntryId {
         Self { record, guest: guest.map(String::from) }
     }
 
+    /// As `owning`, and then each guest with a slash in their id whose mark this field would be.
+    pub fn possible_owners(record: RecordId, field: &str) -> impl Iterator<Item = Self> {
+        let marked = field.strip_prefix(OF_GUEST).unwrap_or_default();
+        let longer =
+            marked.match_indices('/').skip(1).map(move |(at, _)| Self { record, guest: Some(marked[..at].into()) });
+        [Self::owning(record, field)].into_iter().chain(longer)
+    }
+
     /// Stands for an `IMPORT_KEY`: its links are the entries that have that key.
     pub fn imported_as(key: &str) -> Self {
         Self { record: NO_RECORD, guest: Some(key.into()) }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use floodline_api::{EntryId, IMPORT_KEY, SAME, WITHHELD};
+use floodline_api::{EntryId, IMPORT_KEY, WITHHELD};
 use floodline_context::rows::Rows;
 use floodline_disk::{Disk, Table};
 use floodline_record::{
@@ -16,8 +16,9 @@ const KEY: &[u8] = b"condemned";
 /// Whether an erased entry keeps this field, if its value is short. These say which entries are the person's, and whom a
 /// mark of "do not disclose" covers. Without them an erasure would change what is shown of other people.
 fn outlasts_erasure(record: RecordId, field: &str) -> bool {
-    let mark = field.strip_prefix(&EntryId::owning(record, field).mark(""));
-    mark.is_some_and(|mark| mark == WITHHELD || mark.starts_with(SAME)) || [IMPORT_KEY, "age", "sex"].contains(&field)
+    EntryId::with_mark(record, field, WITHHELD).is_some()
+        || EntryId::linked_by(record, field).is_some()
+        || [IMPORT_KEY, "age", "sex"].contains(&field)
 }
 
 /// It only grows.
@@ -87,7 +88,9 @@ impl Condemned {
     /// Whether an index or a cache loses a field that has only short values. A message goes with the entry from whose page
     /// it was sent, wherever its copies are.
     fn strips_short(&self, record: RecordId, field: &str) -> bool {
-        (self.takes_field(record, field) && !outlasts_erasure(record, field))
+        let is_theirs =
+            || self.touches(record) && EntryId::possible_owners(record, field).skip(1).any(|it| self.takes(&it));
+        ((self.takes_field(record, field) || is_theirs()) && !outlasts_erasure(record, field))
             || EntryId::sending(field).is_some_and(|subject| self.takes(&subject))
     }
 

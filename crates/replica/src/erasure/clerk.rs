@@ -79,6 +79,21 @@ impl Clerk<'_> {
         Ok(traced)
     }
 
+    /// Refuses an order that would destroy anything of somebody whom it does not name, or of two people.
+    fn check_reach<T>(&self, kin: &mut Kin, entries: &BTreeMap<EntryId, T>) -> Result<(), String> {
+        if let Some([one, other]) = kin.two_people_among(entries) {
+            return Err(format!("staff have ruled that {one} and {other} are different people"));
+        }
+        // Every release takes the marks of a guest `B/12` for those of a guest `B`.
+        for entry in entries.keys() {
+            let mut overlapping = kin.guests_under(entry).into_iter();
+            if let Some(other) = overlapping.find(|it| !entries.contains_key(it) && !self.is_destroyed(it)) {
+                return Err(format!("the id of {other} begins with that of {entry}, so their notes would go too"));
+            }
+        }
+        Ok(())
+    }
+
     fn is_destroyed(&self, entry: &EntryId) -> bool {
         self.0.membership.erasures.condemned.get().takes(entry)
     }
@@ -122,13 +137,7 @@ impl Clerk<'_> {
                 ));
             }
         }
-        match kin.two_people_among(&order.entries) {
-            Some([one, other]) => invalid(format!(
-                "staff have ruled that {one} and {other} are different people, and it would destroy both: undo it, and \
-                 order a new one"
-            )),
-            None => Ok(()),
-        }
+        self.check_reach(kin, &order.entries).or_else(|why| invalid(format!("{why}: undo it, and order a new one")))
     }
 
     /// Returns the erasure that the ruling is about, and the step to announce unless that has been taken already.
@@ -157,12 +166,8 @@ impl Clerk<'_> {
                 if let Some((id, _)) = self.0.membership.erasures.iter().find(|(_, case)| is_the_same(case)) {
                     return Ok((id, None));
                 }
-                if let Some([one, other]) = kin.two_people_among(&entries) {
-                    return invalid(format!(
-                        "staff have ruled that {one} and {other} are different people, so nothing was erased: look at \
-                         the person's entries again, and erase one person at a time"
-                    ));
-                }
+                self.check_reach(kin, &entries)
+                    .or_else(|why| invalid(format!("{why}: nothing was erased, so look at the entries again")))?;
                 (Step::Ordered, Dossier::of_order(secret, Order { act: self.act(erase.staff)?, nonce, entries }))
             }
             ErasureRuling::Undo(id, undo) => match self.case(id)?.state() {

@@ -176,6 +176,14 @@ impl<'a> Kin<'a> {
         view.map(|view| copy_keys(&view, &Place::of(&view).camp, entry)).unwrap_or_default()
     }
 
+    /// The guests on a guest's roster whose ids begin with theirs and a slash.
+    pub fn guests_under(&mut self, entry: &EntryId) -> BTreeSet<EntryId> {
+        let view = entry.guest.as_ref().and_then(|_| self.view(entry.record));
+        let (mut guests, own) = (view.map(|view| view.guests_ever()).unwrap_or_default(), entry.mark(""));
+        guests.retain(|other| other != entry && other.mark("").starts_with(&own));
+        guests
+    }
+
     /// The copy keys of each of a roster's guests. An order still has those of a guest who has been destroyed.
     fn keys_on(&mut self, roster: RecordId) -> BTreeMap<EntryId, BTreeSet<String>> {
         let mut keys = BTreeMap::<_, BTreeSet<_>>::new();

@@ -131,3 +131,34 @@ fn a_final_erasure_takes_the_copies_of_a_persons_messages_and_spares_only_what_p
         assert!(!stored(namesake).contains(&message));
     }
 }
+
+#[test]
+fn a_slash_in_a_guests_id_neither_leaves_their_marks_nor_gives_them_to_another_guest() {
+    let mut bed = valley();
+    let guests = json!({
+        "guest/B": {"name": "Bo Chen"}, "of/B/notes": "Has a dog",
+        "guest/B/12": {"name": "Ana Ruiz"}, "of/B/12/notes": "Needs insulin",
+    });
+    let roster = bed.try_to_make(NORTH, Kind::Roster, None, guests).unwrap();
+    let [bo, ana] = ["guest/B", "guest/B/12"].map(|field| EntryId::of_field(roster, field));
+    let order = ErasureRuling::Order(Erase { entries: vec![bo], ..Erase::default() });
+    assert!(matches!(bed.try_to_ask(NORTH, Request::Erasure(order)), Err(Refusal::Invalid(_))));
+    let id = bed.erase(NORTH, &[ana]);
+    assert_eq!(Vec::from_iter(bed.read(NORTH, roster).unwrap().fields.into_keys()), ["guest/B", "of/B/notes"]);
+    bed.confirm_with_key(NORTH, id, 255).unwrap();
+    bed.tour();
+    let stored = bed.devices[NORTH].local().own_copy(roster).unwrap().fields;
+    assert!(stored.contains_key("of/B/notes") && !stored.contains_key("of/B/12/notes"));
+}
+
+#[test]
+#[should_panic(expected = "the text is still stored")]
+fn known_bug_the_long_note_of_a_guest_with_a_slash_in_their_id_is_destroyed() {
+    let mut bed = valley();
+    let roster = bed.try_to_make(NORTH, Kind::Roster, None, json!({"guest/B/12": {"name": "Ana Ruiz"}})).unwrap();
+    let note = bed.edit(NORTH, roster, json!({"set": {"of/B/12/notes": crate::testbed::noise(1, 300)}})).update;
+    let id = bed.erase(NORTH, &[EntryId::of_field(roster, "guest/B/12")]);
+    bed.confirm_with_key(NORTH, id, 255).unwrap();
+    bed.tour();
+    assert!(bed.devices[NORTH].membership.erasures.condemned.get().takes_text(note), "the text is still stored");
+}

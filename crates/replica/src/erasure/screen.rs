@@ -31,7 +31,7 @@ impl<'a> Screen<'a> {
 
     /// Whether that field of that record is a named entry's, or is a copy of a message from one's page.
     fn hides_field(&self, record: RecordId, field: &str) -> bool {
-        self.erasures.hides(&EntryId::owning(record, field))
+        EntryId::possible_owners(record, field).any(|owner| self.erasures.hides(&owner))
             || EntryId::sending(field).is_some_and(|subject| self.erasures.hides(&subject))
     }
 
@@ -49,8 +49,8 @@ impl<'a> Screen<'a> {
             return !view.is_erased;
         }
         let (id, erased) = (view.id, &view.erased);
-        let stays =
-            |field: &String| EntryId::owning(id, field).guest_field().is_none_or(|it| !erased.contains_key(&it));
+        let is_erased = |owner: EntryId| owner.guest_field().is_some_and(|guest| erased.contains_key(&guest));
+        let stays = |field: &String| !EntryId::possible_owners(id, field).any(is_erased);
         view.fields.retain(|field, _| stays(field));
         view.pending.retain(stays);
         view.pending_values.retain(|field, _| stays(field));
