@@ -1,6 +1,6 @@
 # A time that had lost its seconds made a new row
 
-Status: fixed
+Status: open, partly fixed
 
 **How it showed.** An independent tester, a model, imported a list with `14:30:15`, and then the same list with `14:30`, as a spreadsheet saves it. A dead man was counted twice. An old stocktake became a new one in the same way.
 
@@ -8,8 +8,8 @@ Status: fixed
 
 **Fix.** The key stays as it was, so that release 0.3.0 and this one know each other's rows. A row whose time has seconds, or is midnight, also gets an alias for its coarser time, as a `same/…` link, and is looked up by both. Rows that 0.3.0 imported have no alias. For a death that is not found otherwise, the import tries the key of each second of its minute. Two counts are one stocktake if one time is the other without its seconds.
 
-A living person whom 0.3.0 imported with seconds is still added again by a copy without them, as a second entry that says the same.
+**What is left.** A living person whom 0.3.0 imported with seconds is still added again by a copy without them, as a second entry that says the same.
 
 **Cost.** One more short field for a row with seconds, and 59 more keys to look up for a new death with a time to the minute.
 
-**Test.** The last three tests in `crates/lab/tests/desk/deaths.rs`. The key in the test of 0.3.0 was taken from that release's own import.
+**Test.** The tests of lists and stocktakes that have lost their seconds, in `crates/lab/tests/desk/deaths.rs`. The key in the test of 0.3.0 was taken from that release's own import. `known_bug_…` in that file shows what is left.

@@ -5,6 +5,7 @@
 const REFRESH_MS = 2000;
 const PATIENCE_MS = 30000;
 const KIOSK_CLEARS_MS = 60000;
+const PAIRED_HIDES_MS = 15000;
 
 const parse = (html) => new DOMParser().parseFromString(html, "text/html");
 const ask = (address, options) =>
@@ -51,6 +52,19 @@ function swap(region, fresh) {
   if (focused) controls().find((control) => label(control) === sought)?.focus({ preventScroll: true });
 }
 
+// A list is replaced when its rows change, unless something has been typed in it.
+function swapList(list, fresh) {
+  const rows = (parent) => [...parent.querySelectorAll("[data-live]")].map(({ id }) => id).join();
+  const isInUse = [...list.querySelectorAll("input:not([type=hidden])")].some((it) => it.value || it === document.activeElement);
+  if (fresh && rows(fresh) !== rows(list) && !isInUse && !list.querySelector("[aria-busy]")) swap(list, fresh);
+}
+
+// A locked laptop does not answer a paired browser at all, and nobody can sign out a browser that is out of range.
+let hiding;
+function hideUnlessAnsweredSoon() {
+  if (location.protocol === "https:") hiding ??= setTimeout(() => document.body.classList.add("away"), PAIRED_HIDES_MS);
+}
+
 async function refresh() {
   if (!document.getElementById("main")) return;
   const began = performance.now();
@@ -58,21 +72,30 @@ async function refresh() {
     const response = await ask(document.body.dataset.refresh);
     const page = parse(await response.text());
     // Once signed out, what the staff were reading must leave the screen. What they were typing is hidden until they are back.
-    const signedOut = page.body.classList.contains("public");
+    // The same holds if the device has been locked, or its reader now has a lesser role than the page was drawn for.
+    const rank = page.body.classList.contains("public") ? 0 : response.headers.get("floodline-rank");
+    const signedOut = rank !== null && Number(rank) < Number(document.body.dataset.rank);
     if (signedOut && !hasTyped) return location.replace("/");
     if (signedOut) document.querySelectorAll("[data-live]").forEach((region) => region.replaceChildren());
-    if (response.ok) document.body.classList.toggle("locked", signedOut);
+    if (rank !== null) {
+      hiding = clearTimeout(hiding);
+      document.body.classList.toggle("locked", signedOut);
+      document.body.classList.remove("away");
+    }
     // A device that has restarted no longer knows which search this address stood for.
     const search = document.querySelector("form[role=search]");
     if (page.getElementById("forgotten") && search.checkValidity() && search.elements.q.defaultValue) return search.submit();
     document.getElementById("stale").hidden = response.ok;
-    for (const region of response.ok && !signedOut ? document.querySelectorAll("[data-live]") : []) {
+    const maySwap = response.ok && !signedOut && performance.now() - touchedAt > 800;
+    for (const list of maySwap ? document.querySelectorAll("[data-live-list]") : []) swapList(list, page.getElementById(list.id));
+    for (const region of maySwap ? document.querySelectorAll("[data-live]") : []) {
       const fresh = page.getElementById(region.id);
-      if (fresh && fresh.textContent !== region.textContent && performance.now() - touchedAt > 800) swap(region, fresh);
+      if (fresh && fresh.textContent !== region.textContent) swap(region, fresh);
     }
     document.title = document.title.replace(/^(● )?/, document.querySelector("#alerts a, .watch.alert") ? "● " : "");
   } catch {
     document.getElementById("stale")?.removeAttribute("hidden");
+    hideUnlessAnsweredSoon();
   }
   // A slow device is asked less often, and so is any device by a page that nobody is looking at.
   setTimeout(refresh, Math.max(REFRESH_MS * (document.hidden ? 5 : 1), 4 * Math.min(performance.now() - began, 5000)));

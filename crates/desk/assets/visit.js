@@ -49,11 +49,15 @@ function speak(tags) {
 // takes the draft. `wrong` names an input that was refused, and `isLate` says that staff had accepted another version.
 // `tried` is the version that was last sent, with or without an answer. `camp` is where it was first sent, and so where
 // its place is. `notBefore` is the time at the last shelter that the phone had heard when the draft was dated.
+//
+// A draft that moves to another shelter keeps its key, so that two shelters which accept it make one person. It leaves
+// behind a deleted draft for the first shelter, which is `sentAs` that key, and `isMove` until the visitor deletes it.
 
 const newDraft = (form) =>
   ({ key: crypto.getRandomValues(new Uint32Array(4)).join("-"), form, state: "writing", version: 0 });
 const moved = (draft, state, changes) => ({ ...draft, state, version: draft.version + 1, ...changes });
 const deleted = (draft) => draft.shelter === undefined ? null : moved(draft, "deleted", { values: null, wrong: null });
+const keyAtShelter = (draft) => draft.sentAs || draft.key;
 const datedNow = () => ({ writtenAt: Date.now(), notBefore: nearby.time });
 const isTold = (draft) => draft.told === draft.version;
 const isHandedIn = (draft) => draft.state === "done" || (draft.state === "ready" && isTold(draft));
@@ -157,15 +161,20 @@ async function post(shelter, inputs) {
   const body = new URLSearchParams({ ...inputs, "floodline-shelter": shelter });
   const options = { method: "POST", body, headers: { Accept: "application/json" } };
   // A browser drops its copy of any address that it posts to, so this is not the page's own.
-  const answer = await request(`${location.pathname}?send`, options).then((response) => response.json()).catch(() => ({}));
+  const read = (response) => (response.status === 413 ? { receipt: "too_large" } : response.json());
+  const answer = await request(`${location.pathname}?send`, options).then(read).catch(() => ({}));
   nearby.isBusy = answer.receipt === "busy";
   if (answer.receipt === "elsewhere" || !(answer.receipt || answer.fates)) nearby.heardAt = -Infinity;
   return answer;
 }
 
-// A draft that is being changed is withdrawn meanwhile, since the change may be a mark of "do not disclose".
+// A draft that is being changed is withdrawn meanwhile, since the change may be a mark of "do not disclose". The shelter
+// is told that it is not deleted, and keeps a version that has the mark.
 const isDue = (draft) => !isTold(draft) && draft.state !== "done" &&
   (draft.state === "ready" ? !draft.wrong : draft.shelter !== undefined);
+
+const longestIn = (values) =>
+  Object.keys(values).reduce((one, other) => (new Blob([values[other]]).size > new Blob([values[one]]).size ? other : one));
 
 // Tells the shelter of a draft's latest version, and gives false if it did not take it. A repeat counts once.
 async function send(known) {
@@ -173,12 +182,19 @@ async function send(known) {
     ({ ...it, shelter: it.shelter || nearby.name, camp: it.camp || nearby.camp, tried: it.version, isRepeat: it.tried === it.version });
   const draft = await modify(known, (it) => (isDue(it) ? sending(it) : it));
   if (!draft || !isDue(draft)) return true;
-  const { key, version, state, values, writtenAt } = draft;
-  const contents = state === "ready" ? { ...values, waited: Math.floor((Date.now() - writtenAt) / 1000) } : { deleted: "yes" };
+  const [{ version, state, values, writtenAt }, key] = [draft, keyAtShelter(draft)];
+  const withdrawal = { deleted: state === "writing" || draft.isMove ? "changing" : "yes" };
+  const contents = state === "ready" ? { ...values, waited: Math.floor((Date.now() - writtenAt) / 1000) } : withdrawal;
   if (nearby.name && state === "ready") Object.assign(contents, { "first-camp": draft.camp, "not-before": draft.notBefore || "" });
   if (nearby.name && (draft.wasLost || draft.isRepeat)) contents.again = "yes";
   if (!nearby.name && (version > 1 || contents.deleted)) contents["first-key"] = key;
   const { receipt, input } = await post(draft.shelter, { ...contents, key, version });
+  if (receipt === "too_large") {
+    // The shelter has read none of it, so any earlier version has yet to be withdrawn.
+    const refused = (it) => moved(it, "writing", { wrong: longestIn(values), isTooLong: true });
+    await modify(draft, (it) => (it.version === version ? refused(it) : it));
+    return true;
+  }
   if (receipt === "invalid") {
     await note(draft, { wrong: input });
     return state === "ready";
@@ -191,7 +207,7 @@ async function send(known) {
 
 // Drops the contents of what staff have dealt with. What the tray has lost becomes due again.
 async function askAfter(told) {
-  const { fates } = await post(nearby.name, { "ask-after": told.map(({ key, version }) => `${key}.${version}`).join(" ") });
+  const { fates } = await post(nearby.name, { "ask-after": told.map((it) => `${keyAtShelter(it)}.${it.version}`).join(" ") });
   if (!fates) return;
   nearby.askedAfterAt = Date.now();
   for (const [index, draft] of told.entries()) {
@@ -240,7 +256,7 @@ let shown;
 
 function showOutbox(drafts) {
   // A new draft is not listed while it is being typed, since that would move its form.
-  const isListed = (draft) => (draft.state === "deleted" ? draft.isLate : draft.version > 0 || !isOnScreen(draft));
+  const isListed = (draft) => (draft.state === "deleted" ? draft.isLate && !draft.isMove : draft.version > 0 || !isOnScreen(draft));
   const listed = drafts.filter(isListed).reverse();
   const items = listed.map((draft) => (draft.state === "deleted" ? showTooLate : isHandedIn(draft) ? showReceipt : showDraft)(draft));
   // A button must not be replaced under a finger unless something has changed.
@@ -277,6 +293,7 @@ const showTooLate = (draft) => element("li", { className: "item too-late" },
 
 function showDraft(draft) {
   const why = isOnScreen(draft) ? "draft-open"
+    : draft.isTooLong ? "too-long"
     : draft.state === "writing" ? "draft-unfinished"
     : draft.wrong ? "draft-refused"
     : isForAnother(draft) ? "draft-elsewhere"
@@ -312,6 +329,24 @@ function complain(form, name, message) {
   input.setCustomValidity(say(message));
   input.reportValidity();
   for (const event of ["input", "reset"]) form.addEventListener(event, () => input.setCustomValidity(""), { once: true });
+}
+
+const complainOfRefusal = (form, draft) => complain(form, draft.wrong, draft.isTooLong ? "too-long" : "check-this");
+
+// Every script's digits are runs of ten code points, in order.
+function valueOfDigit(digit) {
+  let below = 0;
+  while (/\p{Nd}/u.test(String.fromCodePoint(digit.codePointAt(0) - below - 1))) below++;
+  return below % 10;
+}
+
+// Whether the shelter would refuse an age or a day. It may not see the draft until its writer has forgotten the details.
+function isOutOfRange({ type, value, dataset }) {
+  if (dataset.oldest) return Number(value.replace(/\p{Nd}/gu, valueOfDigit)) > dataset.oldest;
+  const start = type === "date" && new Date(`${value}T00:00`).getTime();
+  // A clock that is behind the shelter's cannot tell which days are still to come.
+  const isClockBehind = Date.now() < (nearby.time - 3600) * 1000;
+  return start < 0 || (start > Date.now() && !isClockBehind);
 }
 
 function clear(form) {
@@ -371,7 +406,7 @@ async function change(known) {
   if (!isInForm(draft)) fill(form, draft);
   form.parentElement.open = true;
   form.parentElement.scrollIntoView();
-  if (draft.wrong) complain(form, draft.wrong, "check-this");
+  if (draft.wrong) complainOfRefusal(form, draft);
 }
 
 // Words that are on the screen stay there, and make a new draft if they are sent.
@@ -379,15 +414,20 @@ async function remove(known) {
   if (isOnScreen(known)) inForm.delete(known.form);
   else if (isInForm(known)) clear(byId(known.form));
   await modify(known, deleted);
+  for (const left of (await drafts()).filter(({ sentAs }) => sentAs === known.key)) {
+    await modify(left, (it) => moved(it, "deleted", { isMove: false, endedAt: undefined }));
+  }
 }
 
 // The first shelter may have the draft, and is told to drop it if the phone is ever there again.
 async function sendHere(known) {
   const draft = (await drafts()).find(({ key, state }) => key === known.key && state === "ready");
   if (!draft) return;
-  const { values, writtenAt, notBefore, camp } = draft;
-  await add(moved(newDraft(draft.form), "ready", { values, writtenAt, notBefore, camp }));
-  await modify(draft, deleted);
+  const { key, form, version, shelter, writtenAt } = draft;
+  // It skips the two versions that are left to the first shelter: the move, and any deletion. The draft moves first,
+  // since a phone that stops in between must not take the first shelter's withdrawal for the end of it.
+  await modify(draft, (it) => ({ ...it, version: it.version + 3, shelter: undefined, wasLost: false }));
+  await add({ ...newDraft(form), sentAs: key, isMove: true, state: "deleted", version: version + 1, shelter, writtenAt });
 }
 
 // The draft is stored before it is sent, and the form is cleared only once one of the two has succeeded.
@@ -396,17 +436,19 @@ async function submit(form) {
   if (!/[^\s\p{Cf}]/u.test(name + looks)) return complain(form, "name", "name-or-looks");
   const tooLong = inputsOf(form).find((input) => [...input.value].length > input.dataset.most);
   if (tooLong) return complain(form, tooLong.name, "too-long");
+  const impossible = inputsOf(form).find(isOutOfRange);
+  if (impossible) return complain(form, impossible.name, "check-this");
   byId("problem").hidden = true;
   if (await wasSentByAnotherTab(form)) return finish(form);
   const kept = await keep(form);
-  let draft = await modify(kept, (it) => moved(it, "ready", { values: kept.values, wrong: null, endedAt: undefined }));
+  let draft = await modify(kept, (it) => moved(it, "ready", { values: kept.values, wrong: null, isTooLong: false, endedAt: undefined }));
   if (unstored.has(draft.key)) {
     if (await findShelter()) await send(draft);
-    draft = await modify(draft, (it) => (isHandedIn(it) ? it : moved(it, "writing")));
+    draft = await modify(draft, (it) => (isHandedIn(it) || it.isTooLong ? it : moved(it, "writing")));
   }
   if (draft.state === "writing") {
     inForm.set(form.id, draft);
-    if (draft.wrong) return complain(form, draft.wrong, "check-this");
+    if (draft.wrong) return complainOfRefusal(form, draft);
     return Object.assign(byId("problem"), { hidden: false, textContent: `${say("not-sent")} ${say("cannot-keep")}` }).focus();
   }
   // Something was typed or ticked while this was under way, which begins a change.

@@ -22,6 +22,9 @@ use crate::visit::{KEY_PREFIX, LOCKED, PAIRED, SEEN, Visit};
 pub const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
                       form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
 
+/// Gives `Visit::rank`, so that an open page can hide itself from a reader who has less right than it was drawn for.
+const RANK_HEADER: &str = "floodline-rank";
+
 impl Visit {
     async fn identify_browser(&mut self, method: &Method, headers: &HeaderMap) -> Outcome<()> {
         // No GET changes anything.
@@ -48,7 +51,13 @@ impl Visit {
             self.channel = Channel::of(&self.device, secret).await.map_err(IntoResponse::into_response)?;
         }
         if self.channel == Channel::Unpaired && self.uri.path() != "/pair" {
-            return Err(Redirect::to("/pair").into_response());
+            // A redirect after a form tells the page's script that the form was saved.
+            let is_a_write =
+                request.method() == Method::POST && !["/", "/sign-in", "/sign-out"].contains(&self.uri.path());
+            return Err(match is_a_write {
+                true => Problem::new(StatusCode::UNAUTHORIZED, say!("problem.unpaired")).into_response(),
+                false => Redirect::to("/pair").into_response(),
+            });
         }
         if has_bearer(request.headers()) {
             let (Bearer { scope, name }, permission) =
@@ -166,6 +175,9 @@ pub async fn admit(
         && text(&headers, header::ACCEPT).contains("text/html")
     {
         response = visit.problem_page(problem).await;
+    }
+    if visit.staff.is_some() {
+        response.headers_mut().insert(RANK_HEADER, visit.rank().into());
     }
     let latest = visit.device.session().clone();
     // A token changes with what a search has looked at, so it would tell the public that a withheld name is known.

@@ -112,8 +112,10 @@ pub async fn is_new_desk(device: &Device) -> Outcome<bool> {
 
 /// Refuses what `add` would refuse for its name or its password.
 pub fn check_credentials(name: &str, password: &str) -> Outcome<()> {
-    if !(1..=MAX_NAME).contains(&name.chars().count()) {
+    if name.is_empty() {
         return Err(Problem::invalid(say!("problem.required", field = say!("field.staff_name"))));
+    } else if name.chars().count() > MAX_NAME {
+        return Err(Problem::invalid(say!("problem.too_long", field = say!("field.staff_name"), most = MAX_NAME)));
     }
     if typed::normal(password).chars().count() < MIN_PASSWORD {
         return Err(Problem::invalid(say!("staff.too_short", least = MIN_PASSWORD)));

@@ -1,10 +1,39 @@
 //! What a supply record says about its stock.
 
-use floodline_api::RecordView;
+use floodline_api::{RecordView, UpdateId};
 use floodline_names::fold;
 use floodline_sheets::comparable;
+use serde_json::{Value, json};
+
+use crate::fields::{is_disputed, writers_of};
 
 pub const QUANTITY: &str = "quantity";
+/// A recount at the desk gives this field a new value, and an amount at the desk writes again the value that it finds. So
+/// the field has two values if an amount and a recount were made without knowing of each other. Every release takes a
+/// field under `history/` for bookkeeping, and not for a correction that sets one copy of a stock apart from its twins.
+pub const RECOUNT: &str = "history/recount";
+
+/// The value of `RECOUNT` for a new count. `form` tells it from other recounts.
+pub fn recount_note(count: &Value, form: &str) -> Value {
+    json!([count, form])
+}
+
+/// The value of `RECOUNT` to write with an amount, and the updates that it replaces. It settles no dispute.
+pub fn amount_note(supply: &RecordView) -> (Value, Vec<UpdateId>) {
+    let note = supply.values(RECOUNT).next().map_or(json!([]), |note| note.value.clone());
+    (note.clone(), writers_of(supply, RECOUNT, &note))
+}
+
+/// Whether an amount has been applied to a recount though the goods may have moved before they were counted.
+pub fn may_count_an_amount_twice(supply: &RecordView) -> bool {
+    let counts = || supply.values(QUANTITY).filter(|count| count.counted.is_some());
+    supply.values(RECOUNT).any(|note| {
+        counts().filter(|count| note.value[0].as_i64() == count.counted).any(|count| {
+            // Another client's amount leaves no note, and then only the clocks can show that it is the earlier.
+            is_disputed(supply, RECOUNT) || (note.by == count.by && supply.age.at <= count.at)
+        })
+    })
+}
 
 /// The lowest of a supply's counts, which differ only in a dispute. A client may have written one as text.
 pub fn in_stock(supply: &RecordView) -> Option<i64> {

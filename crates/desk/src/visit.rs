@@ -8,7 +8,7 @@ use axum::extract::Request;
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use floodline_api::{KeyPrefix, Permission};
+use floodline_api::{AccessScope, KeyPrefix, Permission};
 use floodline_fleet::Role;
 use floodline_node::Actor;
 use percent_encoding::percent_decode_str;
@@ -112,6 +112,12 @@ impl Visit {
 
     pub fn may(&self, permission: Permission) -> bool {
         self.staff.as_ref().is_some_and(|staff| staff.role.allows(permission))
+    }
+
+    /// Zero for the public. Each role may see all that a role of a lower rank may.
+    pub fn rank(&self) -> usize {
+        let is_theirs = |role: &AccessScope| self.staff.as_ref().is_some_and(|staff| staff.role == *role);
+        AccessScope::ROLES.iter().position(is_theirs).map_or(0, |at| at + 1)
     }
 
     /// Whether a link to this route is worth showing. `path` is as the router has it.

@@ -141,7 +141,7 @@ pub async fn send(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
     let (device, text) = (&visit.device, TEXT.read(typed.get(TEXT.field))?.unwrap_or_default());
     // Another camp is alerted only by what is in a summary.
     if !form::fits_in_a_summary(typed.get(TEXT.field)) {
-        return Err(Problem::invalid(say!("problem.too_long", field = term("field", TEXT.field))));
+        return Err(form::too_long_for_a_summary(&term("field", TEXT.field), typed.get(TEXT.field)));
     }
     let entry = Entry::open(device, &id).await?.1;
     let person = Graph::around(device, vec![entry.clone()], device.now()).await?.person(&id);

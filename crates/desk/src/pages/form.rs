@@ -156,6 +156,12 @@ pub fn fits_in_a_summary(text: &str) -> bool {
     json!([text]).to_string().chars().count() <= SHORT_OBJECT_CHARS
 }
 
+/// Says how much of this text would fit.
+pub fn too_long_for_a_summary(field: &str, text: &str) -> Problem {
+    let most = text.char_indices().skip(1).take_while(|&(end, _)| fits_in_a_summary(&text[..end])).count();
+    Problem::invalid(say!("problem.too_long", field = field, most = most))
+}
+
 impl Input {
     pub const fn new(field: &'static str, shape: Shape) -> Self {
         Self { field, label: field, shape, required: false }
@@ -189,8 +195,10 @@ impl Input {
                 (Some(_), _) if length <= MAX_AGE => text.into(),
                 _ => return Err(Problem::invalid(say!("problem.not_an_age", field = field))),
             },
-            Shape::Prose | Shape::Line | Shape::Code | Shape::Brief => {
-                return Err(Problem::invalid(say!("problem.too_long", field = field)));
+            Shape::Prose => return Err(Problem::invalid(say!("problem.too_long", field = field, most = MAX_PROSE))),
+            Shape::Brief => return Err(too_long_for_a_summary(&field, text)),
+            Shape::Line | Shape::Code => {
+                return Err(Problem::invalid(say!("problem.too_long", field = field, most = MAX_LINE)));
             }
             Shape::Number(most) => match floodline_sheets::ascii_digits(text).parse::<u32>() {
                 Ok(number) if number <= most => number.into(),

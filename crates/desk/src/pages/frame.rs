@@ -94,7 +94,7 @@ impl Visit {
                 }
                 body.staff[is_staff].public[!is_staff] data-refresh=[is_staff.then_some(refresh)]
                     data-offline=(say!("problem.offline")) data-locked=(say!("frame.locked_offline"))
-                    data-lock-cookie=(self.cookie_name(LOCKED)) {
+                    data-lock-cookie=(self.cookie_name(LOCKED)) data-rank=[is_staff.then(|| self.rank())] {
                     a.skip href="#main" { (say!("frame.skip")) }
                     header {
                         a.brand href="/" { img src="/desk.svg" alt="" width="32" height="32"; (say!("product")) }

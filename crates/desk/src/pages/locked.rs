@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 
-use axum::extract::{ConnectInfo, DefaultBodyLimit, State};
+use axum::extract::{ConnectInfo, DefaultBodyLimit, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Redirect, Response};
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Form, Router};
 use floodline_api::Protection;
 use floodline_node::{Credential, FolderError, FolderKey, Keyring};
@@ -14,15 +14,19 @@ use maud::{DOCTYPE, html};
 use super::MAX_PUBLIC_FORM_BYTES;
 use super::form::Typed;
 use super::sign_in::{credentials, password};
+use super::visitors;
 use crate::guard::{POLICY, is_from_own_page, is_local};
 
 const CODE: &str = "code";
+const ASK_AGAIN_AFTER_S: u32 = 5;
 
 type Peer = ConnectInfo<SocketAddr>;
 
 /// For `Setup::with_locked_pages`.
 pub fn locked_pages(keyring: Keyring) -> Router {
-    let pages = Router::new().route("/unlock", post(unlock).fallback(show)).fallback(show).with_state(keyring);
+    // The visitors' script asks with HEAD whether a shelter can take its drafts.
+    let pages = Router::new().route(visitors::ADDRESS, get(visitors_page).head(show).fallback(show));
+    let pages = pages.route("/unlock", post(unlock).fallback(show)).fallback(show).with_state(keyring);
     pages.layer(DefaultBodyLimit::max(MAX_PUBLIC_FORM_BYTES)).merge(super::assets())
 }
 
@@ -34,6 +38,8 @@ fn page(keyring: &Keyring, is_local: bool, typed: &Typed, problem: Option<String
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
+                // Nobody attends a public screen, so it has to notice the unlocking by itself.
+                @if !is_local { meta http-equiv="refresh" content=(ASK_AGAIN_AFTER_S); }
                 title { (title) " · " (say!("product")) }
                 link rel="stylesheet" href="/desk.css";
                 link rel="icon" href="/desk.svg";
@@ -42,6 +48,8 @@ fn page(keyring: &Keyring, is_local: bool, typed: &Typed, problem: Option<String
                 header { a.brand href="/" { img src="/desk.svg" alt="" width="32" height="32"; (say!("product")) } }
                 main #main {
                     @if let Some(problem) = problem { p.notice.danger role="alert" { (problem) } }
+                    // The script of a page that has sent a form here shows this as the reason.
+                    p #problem hidden { (say!("protection.was_locked")) }
                     h1 { (title) }
                     div.card.sheet {
                         @if keyring.is_revoked() {
@@ -81,6 +89,20 @@ fn page(keyring: &Keyring, is_local: bool, typed: &Typed, problem: Option<String
 
 async fn show(State(keyring): State<Keyring>, ConnectInfo(peer): Peer, headers: HeaderMap) -> Response {
     page(&keyring, is_local(peer.ip().to_canonical(), &headers), &Typed::default(), None)
+}
+
+async fn visitors_page(
+    keyring: State<Keyring>,
+    peer: Peer,
+    Query(query): Query<Typed>,
+    headers: HeaderMap,
+) -> Response {
+    if keyring.is_revoked() { show(keyring, peer, headers).await } else { visitors::while_locked(&query) }
+}
+
+/// The form of the locked page, sent to a device that its first click or a colleague has unlocked already.
+pub async fn unlock_again(Form(typed): Form<Typed>) -> Redirect {
+    if typed.get(CODE).is_empty() { Redirect::temporary("/sign-in") } else { Redirect::to("/") }
 }
 
 async fn unlock(

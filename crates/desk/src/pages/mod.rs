@@ -147,6 +147,7 @@ pub fn routes() -> Router {
     Router::new()
         .route("/", get(driver::or_find).post(find::submit))
         .route("/sign-in", get(sign_in::form).post(sign_in::submit))
+        .route("/unlock", post(locked::unlock_again))
         .merge(for_a_shelters_public)
         .layer(DefaultBodyLimit::max(MAX_PUBLIC_FORM_BYTES))
         .route("/sign-out", post(sign_in::sign_out))

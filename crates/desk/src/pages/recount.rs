@@ -6,7 +6,7 @@ use floodline_api::{Edit, ITEM, Kind, Place, RecordId, RecordView};
 use maud::{Markup, html};
 use serde_json::json;
 
-use super::form::{self, Input, PLACE, Shape, Typed, hidden};
+use super::form::{self, CAMP, Input, PLACE, Shape, Typed, hidden};
 use super::frame::Page;
 use super::icons::icon;
 use super::{dispute, rosters, supplies};
@@ -15,14 +15,14 @@ use crate::exchange::Twins;
 use crate::fields::{field, seen};
 use crate::on_screen::OnScreen;
 use crate::problem::{Outcome, Problem};
-use crate::stock::QUANTITY;
+use crate::stock::{self, QUANTITY, may_count_an_amount_twice, recount_note};
 use crate::visit::{Visit, Visitor};
 
 const SHELTER: Input = PLACE.labelled("shelter").required();
 /// It starts empty, so that a change of name never writes a count that nobody has made.
 const RECOUNT: Input = Input::new(QUANTITY, Shape::Number(supplies::MOST)).labelled("recount");
 const OF_A_SUPPLY: &[Input] =
-    &[RECOUNT, Input::new(ITEM, Shape::Line).required(), Input::new("unit", Shape::Code), SHELTER];
+    &[RECOUNT, Input::new(ITEM, Shape::Line).required(), Input::new("unit", Shape::Code), SHELTER, CAMP];
 /// The hidden input that holds the notes for a stock of several copies, as they were when the form was opened.
 const TWINS: &str = "twins";
 
@@ -57,6 +57,7 @@ fn page(listed: &RecordView, typed: &Typed, now: i64) -> Page {
     let body = html! {
         h1 { (title) }
         @if is_supply { p.lead { (say!("supplies.now", item = field(listed, ITEM), stock = supplies::stock_text(listed))) } }
+        @if may_count_an_amount_twice(listed) { p.notice.warning { (say!("supplies.late_amount")) } }
         div.sheet { (dispute::show_all(&listed.id.into(), listed, inputs.iter().map(|input| input.field), now)) }
         div.card.sheet {
             (form::post(&format!("/{section}/{}/edit", listed.id), typed, html! {
@@ -78,7 +79,7 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcom
     for input in inputs(&view).iter().filter(|input| input.field != QUANTITY) {
         typed.0.extend([input.field.into(), was(input)].map(|name| (name, field(&view, input.field))));
     }
-    let shown = seen(&view, |field| inputs(&view).iter().any(|input| input.field == field));
+    let shown = seen(&view, |field| field == stock::RECOUNT || inputs(&view).iter().any(|input| input.field == field));
     typed.0.insert("seen".into(), OnScreen::new(&view, shown).to_string());
     typed.0.insert("version".into(), json!(view.version).to_string());
     typed.0.insert(TWINS.into(), json!(Twins::notes_for_a_recount(&listed)).to_string());
@@ -96,7 +97,10 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(type
                 None => edit.unset.extend((input.field != QUANTITY).then(|| input.field.into())),
             }
         }
-        let place = Place { name: typed.get(SHELTER.field).into(), ..Place::of(&view) };
+        let mut place = Place { name: typed.get(SHELTER.field).into(), ..Place::of(&view) };
+        if edit.set.contains_key(CAMP.field) || edit.unset.iter().any(|field| field == CAMP.field) {
+            place.camp = typed.place(view.camp.as_deref().unwrap_or_default()).camp;
+        }
         if edit == Edit::default() {
             return Ok(Redirect::to(&listed_at(&view, &place)).into_response());
         }
@@ -106,7 +110,8 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(type
         {
             return Ok(visit.ask("rosters", question, &typed).await);
         }
-        if edit.set.contains_key(QUANTITY) {
+        if let Some(count) = edit.set.get(QUANTITY) {
+            edit.set.insert(stock::RECOUNT.into(), recount_note(count, &typed.fingerprint()[..6]));
             edit.set.extend(serde_json::from_str::<Vec<(String, _)>>(typed.get(TWINS)).unwrap_or_default());
         }
         edit.version = serde_json::from_str(typed.get("version")).ok();

@@ -25,6 +25,9 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let typed = &Typed::default();
     let members = staff::members(&visit.device).await?;
     let body = html! {
+        @if let Some(done) = ["saved", "role_changed", "removed", "protected"].into_iter().find(|it| *it == visit.query().get("done")) {
+            p.notice.done role="status" { (term("staff", done)) }
+        }
         p.lead { (say!("staff.lead")) }
         div.columns.even {
             @if protection::is_unprotected(&visit.desk) && visit.token.is_some() {
@@ -175,7 +178,7 @@ pub async fn add(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome
     let if_new = existing.is_none().then(|| typed.get(ROLE_IF_NEW));
     let role = [typed.get(ROLE)].into_iter().chain(if_new).find(|text| !text.is_empty()).map(read_role).transpose()?;
     save_account(&visit, name, password(&typed), role, typed.get(PROTECT) == "yes").await?;
-    Ok(Redirect::to("/staff"))
+    Ok(Redirect::to("/staff?done=saved"))
 }
 
 pub async fn set_role(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
@@ -184,7 +187,7 @@ pub async fn set_role(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Ou
     withdraw_unlocking(&visit, name, Some(role)).await?;
     staff::set_role(&visit.device, name, role, visit.actor()).await?;
     let is_own = name == visit.staff_name();
-    Ok(Redirect::to(if is_own && role != AccessScope::Admin { "/" } else { "/staff" }))
+    Ok(Redirect::to(if is_own && role != AccessScope::Admin { "/" } else { "/staff?done=role_changed" }))
 }
 
 pub async fn protect(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
@@ -195,12 +198,12 @@ pub async fn protect(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Out
     };
     check_own_password(&visit, &typed).await?;
     protection::set_password(&visit.desk, name, own_password, true).await?;
-    Ok(Redirect::to("/staff"))
+    Ok(Redirect::to("/staff?done=protected"))
 }
 
 pub async fn remove(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
     check_own_password(&visit, &typed).await?;
     withdraw_unlocking(&visit, typed.get("name"), None).await?;
     staff::remove(&visit.device, typed.get("name"), visit.actor()).await?;
-    Ok(Redirect::to("/staff"))
+    Ok(Redirect::to("/staff?done=removed"))
 }

@@ -13,9 +13,9 @@ use super::question::Question;
 use super::{parts, resent};
 use crate::address::{Path, address, escaped};
 use crate::exchange::Twins;
-use crate::fields::{accounts, field, is_disputed};
-use crate::problem::Outcome;
-use crate::stock::{QUANTITY, in_stock, item_key, total_key};
+use crate::fields::{accounts, field, is_disputed, setting};
+use crate::problem::{Outcome, Problem};
+use crate::stock::{QUANTITY, RECOUNT, amount_note, in_stock, item_key, may_count_an_amount_twice, total_key};
 use crate::visit::{Visit, Visitor};
 use crate::words::ago;
 
@@ -37,8 +37,10 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         div.heading { h1 { (say!("section.supplies")) } a.button href="#new" { (say!("supplies.new")) } }
         (list::filter(&query, say!("supplies.filter")))
         (list.head(&query))
-        @for stock in list.rows.chunk_by(|a, b| Place::of(&a.1).key() == Place::of(&b.1).key()) { (table(&list, stock, &query, visit.may_open("/supplies/{supply}/edit"))) }
-        (list.foot(&visit, list.rows.is_empty()))
+        div #stock data-live-list {
+            @for stock in list.rows.chunk_by(|a, b| Place::of(&a.1).key() == Place::of(&b.1).key()) { (table(&list, stock, &query, visit.may_open("/supplies/{supply}/edit"))) }
+            (list.foot(&visit, list.rows.is_empty()))
+        }
         (new_supply(&visit.with_camp(Typed::default()).await))
     };
     Ok(visit.show(Page::new("supplies", say!("section.supplies"), body).live()).await)
@@ -84,13 +86,14 @@ fn row(supply: &RecordView, query: &Typed, is_repeated: bool, may_correct: bool)
     let places = Place::all(supply);
     html! {
         tr {
-            th scope="row" {
+            // Only the cells are kept up to date, so that an amount which is being typed stays.
+            th scope="row" id={ "item-" (supply.id) } data-live {
                 a href=(address(&supply.id.into())) { bdi { (item) } }
-                @if supply.fields.keys().any(|field| is_disputed(supply, field)) { " " (parts::disputed()) }
+                @if supply.fields.keys().any(|field| field != RECOUNT && is_disputed(supply, field)) { " " (parts::disputed()) }
+                @if may_count_an_amount_twice(supply) { " " small.overdrawn { (say!("supplies.late_amount")) } }
                 @if is_repeated { " " small { (say!("supplies.listed_twice")) } }
                 @if places.len() > 1 { " " small { (parts::places(&places)) } }
             }
-            // Only these cells are kept up to date, so that an amount which is being typed stays.
             td.end.quantity id={ "count-" (supply.id) } data-live {
                 span.overdrawn[in_stock(supply).is_some_and(|count| count < 0)] {
                     strong { (parts::either(accounts(supply, QUANTITY))) } " " bdi { (parts::either(accounts(supply, "unit"))) }
@@ -170,9 +173,10 @@ pub async fn create(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Resp
     visit.or_again(create.await, Page::new("supplies", say!("supplies.new"), new_supply(&typed))).await
 }
 
-fn described(change: i64, item: &str) -> String {
+/// A correction to nothing goes the way of the button that was pressed.
+fn described(change: i64, item: &str, way: &str) -> String {
     match change {
-        ..0 => say!("sent.handed_out", amount = -change, item = item),
+        ..=0 if change < 0 || way == "out" => say!("sent.handed_out", amount = -change, item = item),
         _ => say!("sent.received", amount = change, item = item),
     }
 }
@@ -189,11 +193,14 @@ pub async fn count(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(typ
         if earlier.is_repeated_by(&typed) {
             return Ok(Redirect::to(&next).into_response());
         } else if typed.answer().is_empty() {
-            let question = resent::question(say!("supplies.resent", what = described(saved, item)), next);
+            let question =
+                resent::question(say!("supplies.resent", what = described(saved, item, typed.get("way"))), next);
             return Ok(visit.ask("supplies", question, &typed).await);
         }
         added -= if typed.answer() == resent::CORRECTION { saved } else { 0 };
         key = resent::key_after(&earlier.form, &typed);
+    } else if amount == 0 {
+        return Err(Problem::invalid(say!("supplies.no_amount")));
     }
     if change < 0
         && typed.answer().is_empty()
@@ -205,8 +212,15 @@ pub async fn count(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(typ
         let question = Question { text, answers: vec![("yes", say!("supplies.hand_out_anyway"))], back: next };
         return Ok(visit.ask("supplies", question, &typed).await);
     }
-    let edit = Edit { add: [(QUANTITY.into(), added)].into(), ..Edit::default() };
-    let written = device.edit(id, edit, Vec::new(), key).await?;
+    // A device that cannot read the supply can still log an amount.
+    let (note, seen) =
+        device.read(id).await.ok().flatten().map_or((serde_json::json!([]), Vec::new()), |it| amount_note(&it));
+    let edit = Edit { add: [(QUANTITY.into(), added)].into(), ..setting(RECOUNT, note) };
+    let written = match device.edit(id, edit, seen, key.clone()).await {
+        // The form was saved before, with another note.
+        Err(_) if device.has_written(id, key).await => return Ok(Redirect::to(&next).into_response()),
+        written => written?,
+    };
     resent::note_saved(&visit, &typed, change.to_string(), &written).await;
-    Ok(visit.wrote(&written, id.into(), described(change, item), &next).await.into_response())
+    Ok(visit.wrote(&written, id.into(), described(change, item, typed.get("way")), &next).await.into_response())
 }

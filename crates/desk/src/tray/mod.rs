@@ -94,7 +94,9 @@ pub enum Contents {
     Valid(Submission),
     /// The visitor has to change it.
     Invalid,
-    /// The visitor has deleted the draft, or has begun to change it.
+    /// The visitor has begun to change the draft, or has taken it to another shelter.
+    Changing,
+    /// The visitor has deleted the draft.
     Withdrawn,
 }
 
@@ -217,7 +219,8 @@ fn fate(number: u32, in_tray: Option<u32>, latest: &Option<Latest>) -> Fate {
 }
 
 /// Puts a version in place of the earlier ones. If it is invalid, or if a full tray refuses it, they go all the
-/// same: they may lack a mark of "do not disclose", and the phone still has the draft.
+/// same: they may lack a mark of "do not disclose", and the phone still has the draft. A card that has the mark stays,
+/// under the new number, until its visitor deletes it or sends a valid version.
 ///
 /// Returns whether that came too late, because staff had accepted another version.
 pub fn receive(rows: &mut Rows, version: Version, sender: IpAddr, contents: Contents) -> Outcome<bool> {
@@ -239,10 +242,18 @@ pub fn receive(rows: &mut Rows, version: Version, sender: IpAddr, contents: Cont
         return Ok(is_late);
     }
 
+    let marked = earlier.iter().filter_map(|it| get(rows, it)).rfind(|it| it.is_withheld() && it.acceptance.is_none());
+    let (contents, words, is_late) = match (contents, marked) {
+        (Contents::Changing | Contents::Invalid, Some(card)) => {
+            let (words, is_late) = (known.as_ref().map_or(words, |known| known.words.clone()), card.is_correction);
+            (Contents::Valid(card), words, is_late)
+        }
+        (contents, _) => (contents, words, is_late),
+    };
     let arrival = next_number(rows);
     let ticket = Ticket::new(arrival, sender, &draft, number);
     let has_place = !earlier.is_empty() || has_place_for(rows, &ticket, &others);
-    let is_closed = matches!(contents, Contents::Withdrawn)
+    let is_closed = matches!(contents, Contents::Withdrawn | Contents::Changing)
         || accepted.as_ref() == Some(&words)
         || (number == 0 && ledger::arrived_before_versions(rows, &words));
     for ticket in &earlier {

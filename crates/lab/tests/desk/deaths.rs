@@ -178,3 +178,24 @@ fn a_stocktake_that_has_lost_its_seconds_is_not_a_new_one() {
     count("14:30");
     assert_eq!(laptop.values(rice, "quantity"), [90]);
 }
+
+#[test]
+#[should_panic(expected = "she was added again")]
+fn known_bug_a_living_person_whom_release_0_3_0_imported_is_known_again_without_the_seconds() {
+    let laptop = Laptop::start();
+    let fields = json!({
+        "name": "Ana Ruiz", "age": 30, "status": "alive", "place": "Mill", "camp": "", "seen_at": "2026-03-14T14:30:15Z",
+        "pfif/key": "3f2bcff4bceff65177e32f9e",
+    });
+    laptop.create(Kind::Sighting, fields);
+    let add = |time| {
+        import(
+            &laptop,
+            "people",
+            &format!("name,age,status,place,seen\nAna Ruiz,30,alive,Mill,2026-03-14 {time} UTC\n"),
+        );
+        records(&laptop, "sighting").len()
+    };
+    assert_eq!(add("14:30:15"), 1);
+    assert_eq!(add("14:30"), 1, "she was added again");
+}

@@ -256,6 +256,15 @@ impl Laptop {
         self.serve(&api);
     }
 
+    /// For a laptop that asks for a password at each start.
+    pub fn start_locked(&mut self) {
+        self.kill();
+        let api = self.url.trim_start_matches("http://").to_owned();
+        until("the port is free", || TcpStream::connect(&api).is_err());
+        self.process = Some(self.command(&["serve", "--log", "error"]).stdin(Stdio::null()).spawn().unwrap());
+        until("the laptop serves", || TcpStream::connect(&api).is_ok());
+    }
+
     /// With this line in its `floodline.toml`, and no peers.
     pub fn start_again_with(&mut self, setting: &str) {
         self.peers = setting.into();

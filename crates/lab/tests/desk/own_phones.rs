@@ -107,3 +107,39 @@ fn a_volunteer_pairs_their_phone_works_on_it_and_is_signed_out_from_the_laptop()
     desk.sees("Noor · Saw a protected person: Zenobia Quill");
     desk.picture("log");
 }
+
+#[test]
+fn a_paired_phone_hides_its_page_while_the_laptop_is_silent_and_is_told_when_a_form_is_not_saved() {
+    if !in_own_network(WIFI) {
+        return;
+    }
+    let mut laptop = Laptop::on_the_wifi();
+    laptop.url = "http://127.0.0.1:7350".into();
+    let (desk, phone) = (laptop.sign_in(Browser::laptop()), Browser::phone_in("phone", LAPTOP, laptop.scratch.path()));
+    desk.go(&format!("{}/staff/browsers", laptop.url));
+    desk.fill(&[("Your own password", PASSWORD)]);
+    desk.press("Show the code");
+    desk.sees("SHA-256");
+    phone.go_despite_the_warning(desk.run("return document.querySelector('svg.qr').ariaLabel").as_str().unwrap());
+    phone.fill(&[("Name", "Noor"), ("Password", PASSWORD)]);
+    phone.press("Sign in");
+    phone.sees("Find someone");
+    phone.go(&format!("https://{LAPTOP}:7353/sighting"));
+    phone.fill(&[("Name", "Ife Okafor"), ("Where are they", "The jetty")]);
+    phone.press("Alive");
+    laptop.kill();
+    until("the page is hidden", || !phone.text().contains("Where are they"));
+    phone.sees("lost touch");
+    laptop.start_again();
+    laptop.url = "http://127.0.0.1:7350".into();
+    phone.sees("Where are they");
+
+    desk.go(&format!("{}/staff/browsers", laptop.url));
+    desk.press_within("//section[@id='paired']", "Sign out");
+    desk.agree();
+    desk.sees("No phone or tablet is paired");
+    // The page may have hidden its button by now.
+    phone.run("document.querySelector('main form').requestSubmit()");
+    until("the clerk is told", || phone.source().contains("That was not saved"));
+    assert_eq!((phone.typed("name"), laptop.hits("Ife Okafor")), ("Ife Okafor".into(), 0));
+}

@@ -103,6 +103,8 @@ fn a_visitor_chooses_a_language_out_of_range_and_corrects_a_draft_that_the_shelt
     let (mut shelter, phone) = (Laptop::start(), Browser::phone());
     phone.go(&visitors_page(&shelter));
     shelter.kill();
+    // A copy of the page from an earlier release lets such an age through.
+    phone.run("missing.age.removeAttribute('data-oldest')");
     let name = "<b>فاطمة خليل</b>";
     write(&phone, "Report somebody missing", &[("Their full name", name), ("Age", "٩٩٩"), ("How can staff", "Tent 4")]);
     phone.sees(name);

@@ -461,3 +461,100 @@ fn an_answer_that_is_too_long_is_refused_and_not_cut() {
     until("the page objects", || phone.run("return safe.relatives.validationMessage").to_string().contains("too long"));
     assert_eq!((phone.typed("relatives"), in_tray(&shelter)), (relatives.into(), 0));
 }
+
+#[test]
+fn a_report_that_two_shelters_accept_apart_is_one_missing_person_and_nobody_is_told_of_a_deletion() {
+    let ((mut north, mut south), phone) = (Laptop::two_camps(), Browser::phone());
+    reopen(&phone, &north);
+    write(&phone, "Report", &[("Their full name", "Ana Ruiz"), ("Age", "34"), ("How can staff reach you?", "Tent 4")]);
+    phone.sees(RECEIVED);
+    phone.go("about:blank");
+    north.page("/tray").send("/accept", &[]);
+    north.kill();
+    std::mem::swap(&mut south.url, &mut north.url);
+    south.start_again();
+    reopen(&phone, &south);
+    phone.press("Send it here instead");
+    until("the second shelter has it", || in_tray(&south) == 1);
+    south.page("/tray").send("/accept", &[]);
+    phone.go("about:blank");
+    south.kill();
+    std::mem::swap(&mut south.url, &mut north.url);
+    north.start_again();
+    reopen(&phone, &north);
+    until("the first shelter has answered", || stored(&phone).contains("\"isLate\":true"));
+    phone.run("return refresh()");
+    assert!(!phone.text().contains("Too late"));
+    south.start_again();
+    south.exchange_with(&north);
+    assert_eq!((south.hits("Ana Ruiz"), south.fates()), (2, [1, 0, 0, 0]));
+}
+
+#[test]
+fn a_guest_who_asked_not_to_be_disclosed_stays_hidden_while_she_changes_her_card_and_until_she_deletes_it() {
+    let (shelter, phone) = open();
+    let guest = serde_json::json!({ "place": "Loft", "guest/1": { "name": "Ana Ruiz", "age": 34 } });
+    shelter.create(floodline_api::Kind::Roster, guest);
+    phone.press("I am safe");
+    phone.press(MARK);
+    phone.press("I am safe");
+    send_and_lose_the_answer(&phone, &shelter);
+    press_change(&phone);
+    reopen(&phone, &shelter);
+    until("the shelter has heard of the change", || stored(&phone).contains("\"told\":2"));
+    assert!(!shelter.kiosk("Ana Ruiz").contains("Loft") && has_only_a_marked_draft(&shelter));
+    phone.press("Delete");
+    phone.agree();
+    until("the card has gone", || in_tray(&shelter) == 0);
+    assert!(shelter.kiosk("Ana Ruiz").contains("Loft"));
+}
+
+#[test]
+fn a_draft_that_is_too_large_says_so_and_holds_up_no_other() {
+    let (shelter, phone) = open();
+    go_out_of_range(&phone);
+    phone.press("I am safe");
+    phone.run(
+        "for (const input of safe.querySelectorAll('[data-most]')) input.value = '𠀀'.repeat(input.dataset.most);
+         safe.dispatchEvent(new Event('input'))",
+    );
+    phone.press_within(SAFE, "Send");
+    phone.sees("It waits in this browser");
+    write(&phone, "I am safe", ANA);
+    until("both are stored", || stored(&phone).matches("\"ready\"").count() == 2);
+    reopen(&phone, &shelter);
+    phone.sees(RECEIVED);
+    phone.sees("too long");
+    assert_eq!(in_tray(&shelter), 1);
+}
+
+#[test]
+fn an_impossible_age_or_day_is_refused_out_of_range() {
+    let (_shelter, phone) = open();
+    go_out_of_range(&phone);
+    let refusal = |input: &str| phone.run(&format!("return sighting.{input}.validationMessage")) != "";
+    let seen = [("Their name", "Bo Chen"), ("Where did you see", "Mill"), ("Age", "١٥٠")];
+    phone.run("sighting.status.value = 'alive'; sighting.seen_day.value = '2999-01-01'");
+    write(&phone, "I have seen", &seen);
+    until("the day is refused", || refusal("seen_day"));
+    phone.run("sighting.seen_day.value = ''; sighting.dispatchEvent(new Event('input'))");
+    phone.press_within("//*[@id='sighting']", "Send");
+    until("the age is refused", || refusal("age"));
+    phone.fill_within("//*[@id='sighting']", &[("Age", "٥٠")]);
+    phone.press_within("//*[@id='sighting']", "Send");
+    phone.sees("It waits in this browser");
+}
+
+#[test]
+fn a_reload_while_the_laptop_is_locked_keeps_the_offline_copy() {
+    let mut shelter = Laptop::start();
+    let phone = Browser::phone_with_profile(&shelter.scratch.path().join("profile"));
+    crate::open_pages::protect(&shelter, &shelter.sign_in(Browser::laptop()));
+    reopen(&phone, &shelter);
+    shelter.start_locked();
+    phone.run("window.isOld = true; location.reload()");
+    until("the page has been loaded again", || phone.run("return !window.isOld && document.readyState") == "complete");
+    phone.go("about:blank");
+    shelter.kill();
+    reopen(&phone, &shelter);
+}

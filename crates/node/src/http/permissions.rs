@@ -32,6 +32,7 @@ const ROUTES: &[(Permission, &[&str])] = &[
             "GET /sign-in",
             "POST /sign-in",
             "POST /sign-out",
+            "POST /unlock",
             "GET /pair",
             "POST /pair",
             "GET /visit",

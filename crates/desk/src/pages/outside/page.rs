@@ -61,8 +61,15 @@ pub fn render(language: &Language, name: &str, shown: &Shown) -> Markup {
             body {
                 nav aria-label=(say("language-choice")) {
                     @for other in &*LANGUAGES {
-                        a href={ "?language=" (other.code) } lang=(other.code)
-                            aria-current=(other.code == language.code) { (other.text("language-name")) }
+                        @let (address, is_current) = (format!("?language={}", other.code), other.code == language.code);
+                        // A name is never in an address, so the search is sent again.
+                        @if name.is_empty() {
+                            a href=(address) lang=(other.code) aria-current=(is_current) { (other.text("language-name")) }
+                        } @else {
+                            button form="again" formaction=(address) lang=(other.code) aria-current=(is_current) {
+                                (other.text("language-name"))
+                            }
+                        }
                     }
                 }
                 main {
@@ -75,9 +82,10 @@ pub fn render(language: &Language, name: &str, shown: &Shown) -> Markup {
                         }
                         button.primary { (say("search")) }
                     }
+                    @if !name.is_empty() { form #again method="post" hidden { input type="hidden" name="name" value=(name); } }
                     @match shown {
                         Shown::Nothing => {}
-                        Shown::Answer(answer) => (results(language, answer)),
+                        Shown::Answer(answer) => (results(language, name, answer)),
                         Shown::NotAName => p #problem role="alert" { (say("not-a-name")) },
                         Shown::TooMany => p #problem role="alert" { (say("too-many")) },
                         Shown::Closed => p #problem role="alert" { (say("closed")) },
@@ -90,10 +98,12 @@ pub fn render(language: &Language, name: &str, shown: &Shown) -> Markup {
     }
 }
 
-fn results(language: &Language, PublicAnswer { people, more }: &PublicAnswer) -> Markup {
+fn results(language: &Language, name: &str, PublicAnswer { people, more }: &PublicAnswer) -> Markup {
     html! {
         section #results aria-label=(language.text("results")) {
-            @if people.is_empty() {
+            @if people.is_empty() && floodline_names::Name::new(name).is_one_word() {
+                div.person { h2 { (language.text("one-word")) } p { (language.text("one-word-why")) } }
+            } @else if people.is_empty() {
                 div.person { h2 { (language.text("not-yet")) } p { (language.text("not-yet-why")) } }
             }
             @for person in people { (card(language, person)) }
@@ -139,6 +149,16 @@ mod tests {
         for message in include_str!("../../../locales/outside/en.ftl").lines().filter_map(|it| it.split_once(" = ")) {
             assert!(LANGUAGES.iter().all(|language| language.has(message.0)), "{}", message.0);
         }
+    }
+
+    #[test]
+    fn a_search_outlasts_a_change_of_language_and_one_word_is_not_told_that_there_is_no_news() {
+        let page = |name| {
+            render(&LANGUAGES[0], name, &Shown::Answer(PublicAnswer { people: Vec::new(), more: false })).into_string()
+        };
+        let (whole, part) = (page("Ana Ruiz"), page("Ana"));
+        assert!(whole.contains(r#"form="again" formaction="?language=es""#) && whole.matches("Ana Ruiz").count() == 2);
+        assert_eq!([&whole, &part].map(|page| page.contains("No news here yet")), [true, false]);
     }
 
     #[test]

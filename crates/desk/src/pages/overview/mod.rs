@@ -78,7 +78,7 @@ async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         @for (camp, at) in overview.camps.iter().filter_map(|camp| Some((&camp.name, camp.unconfirmed_position?))) {
             div.notice.warning.partial {
                 span { (say!("overview.unconfirmed", camp = camp, position = format!("{:.4}, {:.4}", at.latitude, at.longitude))) }
-                @if is_shelter(&visit) {
+                @if may_locate(&visit) {
                     (form::action("/overview/position", html! {
                         (form::hidden("camp", camp))
                         (form::hidden("latitude", &at.latitude.to_string()))
@@ -90,9 +90,13 @@ async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         }
         (map::of_traffic(&overview))
         @for table in traffic::tables(&overview) { (table.show()) }
-        @if is_shelter(&visit) { (position_form(&overview)) }
+        @if may_locate(&visit) { (position_form(&overview)) }
     };
     Ok(visit.show(framed(&visit, body)).await)
+}
+
+fn may_locate(visit: &Visit) -> bool {
+    is_shelter(visit) && floodline_node::permission_for("POST", "/overview/position").is_some_and(|it| visit.may(it))
 }
 
 fn position_form(overview: &Overview) -> Markup {

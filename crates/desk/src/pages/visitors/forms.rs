@@ -12,7 +12,7 @@ use crate::pages::form::{
 };
 use crate::seen::Seen;
 
-/// With this much prose in any script, a whole form still fits in `MAX_PUBLIC_FORM_BYTES`.
+/// A form with this much prose fits in `MAX_PUBLIC_FORM_BYTES`, unless its other inputs are nearly full too.
 pub const MAX_PROSE: usize = 1000;
 
 pub struct Form {

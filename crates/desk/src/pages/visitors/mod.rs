@@ -35,6 +35,8 @@ const VERSION: &str = "version";
 const FIRST_KEY: &str = "first-key";
 /// The input that says that the visitor has taken the draft back.
 const DELETED: &str = "deleted";
+/// In `DELETED`: the visitor is only changing the draft, or has taken it to another shelter.
+const CHANGING: &str = "changing";
 /// The input that says that the draft has been sent before, so a tray that lacks it may have lost it.
 const AGAIN: &str = "again";
 /// The input that says which shelter a draft is for, and the header in which the script learns that name.
@@ -96,6 +98,12 @@ pub async fn show(Extension(visit): Visitor, Query(query): Query<Typed>, asked: 
     if is_current { (StatusCode::NOT_MODIFIED, headers).into_response() } else { (headers, page).into_response() }
 }
 
+/// The page as a locked device serves it. Any other answer to a reload would replace the browser's offline copy.
+pub fn while_locked(query: &Typed) -> Response {
+    let headers = [(header::CONTENT_SECURITY_POLICY, page::POLICY.as_str()), (header::CACHE_CONTROL, KEEP_A_COPY)];
+    (headers, page::render(Language::of(query.get("language")), None)).into_response()
+}
+
 pub async fn submit(Extension(visit): Visitor, asked: HeaderMap, Form(typed): Form<Typed>) -> Response {
     let is_draft = typed.get(ASK_AFTER).is_empty();
     let ration = if is_draft { &visit.desk.submissions } else { &visit.desk.enquiries };
@@ -151,6 +159,7 @@ async fn receive(visit: &Visit, mut typed: Typed) -> Receipt {
     let version = Version { draft: draft.unwrap_or_else(|| words.clone()), number, words };
     let (contents, wrong) =
         match typed.get(DELETED).is_empty().then(|| read(visit, &typed, written_at, camp, again.is_some())) {
+            None if typed.get(DELETED) == CHANGING => (Contents::Changing, None),
             None => (Contents::Withdrawn, None),
             Some(Ok(submission)) => (Contents::Valid(submission), None),
             Some(Err(input)) => (Contents::Invalid, Some(input)),

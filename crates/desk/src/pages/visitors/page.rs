@@ -17,6 +17,8 @@ use crate::entry::WITHHELD;
 use crate::pages::form::{Input, MAX_LINE, PLACE, SEEN_DAY, Shape, Typed, hidden};
 use crate::pages::icons::icon;
 
+/// The highest age that the desk reads.
+const OLDEST: u32 = 130;
 const STYLE: &str = include_str!("../../../assets/visit.css");
 const SCRIPT: &str = include_str!("../../../assets/visit.js");
 
@@ -148,7 +150,7 @@ fn show_input(input: &Input, language: &Language, value: &str) -> Markup {
             },
             Shape::Prose => label.field { (label) textarea name=(field) rows="3" data-most=(MAX_PROSE) { (value) } },
             Shape::Age => label.field {
-                (label) input.short name=(field) value=(value) inputmode="numeric" pattern=r"\s*\p{Nd}{1,3}\s*";
+                (label) input.short name=(field) value=(value) inputmode="numeric" data-oldest=(OLDEST) pattern=r"\s*\p{Nd}{1,3}\s*";
             },
             _ => label.field {
                 (label)
