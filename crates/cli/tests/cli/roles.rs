@@ -14,7 +14,7 @@ pub const PASSWORD: &str = "high ground";
 
 /// These lists are written apart from the program's table. A route that is in none of them is for caseworkers.
 const PUBLIC: &str = "GET /, POST /, GET /sign-in, POST /sign-in, POST /sign-out, GET /pair, POST /pair, GET /visit, POST /visit, GET /get, \
-    GET /get/{name}";
+    GET /get/{name}, POST /unlock";
 const VOLUNTEER: &str = "GET /news, GET /more, POST /ask-a-shelter, GET /report, POST /report, GET /sighting, \
     POST /sighting, GET /records/{entry}, POST /records/{entry}/fetch, POST /records/{entry}/check-out, GET /rosters, \
     GET /rosters/{roster}, POST /rosters/{roster}, GET /supplies, POST /supplies, POST /supplies/{supply}, GET /sent, \

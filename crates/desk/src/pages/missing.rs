@@ -32,6 +32,8 @@ struct Missing {
     reports: Vec<Entry>,
     /// The reports of people of whom some news that is as late says something other than "missing".
     doubted: BTreeSet<EntryId>,
+    /// The reports that are linked to an entry which is not on this device, and which may have later news.
+    incomplete: BTreeSet<EntryId>,
     graph: Graph,
 }
 
@@ -39,6 +41,7 @@ async fn read(visit: &Visit, now: i64) -> Outcome<Missing> {
     let mut window = list::window(visit);
     let (previous, mut batches) = (window.after.clone(), BATCHES.into_iter().peekable());
     let (mut reports, mut doubted, mut graph) = (Vec::new(), BTreeSet::new(), Graph::new(now));
+    let mut incomplete = BTreeSet::new();
     loop {
         let batch = batches.next().expect("the last batch ends the page");
         let mut list = List::read(&visit.device, Kind::Person, window.clone(), batch).await?;
@@ -55,6 +58,7 @@ async fn read(visit: &Visit, now: i64) -> Outcome<Missing> {
                 list.next = window.after.clone().map(|last| (last, key.clone()));
                 break;
             }
+            incomplete.extend((!graph.absent(&person).is_empty()).then(|| id.clone()));
             doubted.extend((person.status() == DISPUTED).then_some(id));
             reports.push(report.clone());
             window.after = Some(key.clone());
@@ -63,7 +67,7 @@ async fn read(visit: &Visit, now: i64) -> Outcome<Missing> {
             Some((last, _)) if reports.len() < ROWS && batches.peek().is_some() => window.after = Some(last.clone()),
             _ => {
                 let list = List { previous, lacks_links: graph.cut_short, ..list };
-                return Ok(Missing { list, reports, doubted, graph });
+                return Ok(Missing { list, reports, doubted, incomplete, graph });
             }
         }
     }
@@ -75,7 +79,7 @@ pub async fn filter(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Redi
 
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let (now, query) = (visit.device.now(), visit.query());
-    let Missing { list, reports, doubted, mut graph } = read(&visit, now).await?;
+    let Missing { list, reports, doubted, incomplete, mut graph } = read(&visit, now).await?;
     let cautions = cautions(&visit.device, &mut graph, reports.iter().map(|it| it.id.clone()).collect()).await?;
     let body = html! {
         div.heading {
@@ -84,7 +88,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         }
         (list::filter_by(&query, say!("missing.filter"), "post"))
         (list.head(&query))
-        (parts::not_for_paper(table(&reports, &doubted, &cautions, now)))
+        (parts::not_for_paper(table(&reports, [&doubted, &incomplete], &cautions, now)))
         (list.foot(&visit, reports.is_empty()))
     };
     Ok(visit.show(Page::new("missing", say!("missing.title"), body)).await)
@@ -92,20 +96,25 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
 
 pub async fn print(Extension(visit): Visitor) -> Outcome<Markup> {
     let now = visit.device.now();
-    let Missing { list, reports, doubted, .. } = read(&visit, now).await?;
+    let Missing { list, reports, doubted, incomplete, .. } = read(&visit, now).await?;
     let listed = reports.len();
     let (shown, _) = Screen::default().public(&visit.device, reports, now).await?;
     let body = html! {
         (list::print_heading(&say!("missing.title"), now))
         @if shown.len() < listed { p.notice.screen-only { (say!("unread.not_printed", n = listed - shown.len())) } }
         (list.head(&visit.query()))
-        (table(&shown, &doubted, &BTreeMap::new(), now))
+        (table(&shown, [&doubted, &incomplete], &BTreeMap::new(), now))
         (list.foot(&visit, shown.is_empty()))
     };
     Ok(visit.show(Page::new("missing", say!("missing.title"), body)).await)
 }
 
-fn table(reports: &[Entry], doubted: &BTreeSet<EntryId>, cautions: &BTreeMap<EntryId, Caution>, now: i64) -> Markup {
+fn table(
+    reports: &[Entry],
+    [doubted, incomplete]: [&BTreeSet<EntryId>; 2],
+    cautions: &BTreeMap<EntryId, Caution>,
+    now: i64,
+) -> Markup {
     html! {
         @if !reports.is_empty() {
             table.card {
@@ -119,6 +128,7 @@ fn table(reports: &[Entry], doubted: &BTreeSet<EntryId>, cautions: &BTreeMap<Ent
                             a href=(address(&report.id)) { (parts::names(report)) }
                             " " (parts::caution(cautions.get(&report.id)))
                             @if report.disputed || doubted.contains(&report.id) { " " (parts::disputed()) }
+                            @if incomplete.contains(&report.id) { " " small { (say!("missing.incomplete")) } }
                         }
                         td { (report.age_text()) }
                         td.wide { (term("sex", &report.sex)) }

@@ -103,6 +103,15 @@ fn a_listed_death_says_where_the_body_now_is() {
 }
 
 #[test]
+fn the_missing_list_says_when_a_linked_entry_is_not_on_the_device() {
+    let (north, south) = Laptop::two_camps();
+    let (report, says_so) = (north.reports(), || north.page("/missing").text().contains("not on this device"));
+    assert!(!says_so());
+    link(&north, report, south.sees("", "dead", "Morgue", &[]));
+    assert!(says_so());
+}
+
+#[test]
 fn a_day_means_the_same_hours_in_every_time_zone() {
     let (mut laptop, day) = (Laptop::start(), days_ago(3));
     laptop.set_time_zone("<+06>-6");

@@ -101,9 +101,8 @@ pub fn render(language: &Language, name: &str, shown: &Shown) -> Markup {
 fn results(language: &Language, name: &str, PublicAnswer { people, more }: &PublicAnswer) -> Markup {
     html! {
         section #results aria-label=(language.text("results")) {
-            @if people.is_empty() && floodline_names::Name::new(name).is_one_word() {
-                div.person { h2 { (language.text("one-word")) } p { (language.text("one-word-why")) } }
-            } @else if people.is_empty() {
+            @if people.is_empty() {
+                @if floodline_names::Name::new(name).is_one_word() { p.urgent { (language.text("one-word")) } }
                 div.person { h2 { (language.text("not-yet")) } p { (language.text("not-yet-why")) } }
             }
             @for person in people { (card(language, person)) }
@@ -152,13 +151,13 @@ mod tests {
     }
 
     #[test]
-    fn a_search_outlasts_a_change_of_language_and_one_word_is_not_told_that_there_is_no_news() {
+    fn a_search_outlasts_a_change_of_language_and_one_word_is_told_to_add_another() {
         let page = |name| {
             render(&LANGUAGES[0], name, &Shown::Answer(PublicAnswer { people: Vec::new(), more: false })).into_string()
         };
         let (whole, part) = (page("Ana Ruiz"), page("Ana"));
         assert!(whole.contains(r#"form="again" formaction="?language=es""#) && whole.matches("Ana Ruiz").count() == 2);
-        assert_eq!([&whole, &part].map(|page| page.contains("No news here yet")), [true, false]);
+        assert_eq!([&whole, &part].map(|page| page.contains("Add their last name")), [false, true]);
     }
 
     #[test]
