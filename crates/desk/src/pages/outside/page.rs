@@ -100,9 +100,9 @@ pub fn render(language: &Language, name: &str, shown: &Shown) -> Markup {
 
 fn results(language: &Language, name: &str, PublicAnswer { people, more }: &PublicAnswer) -> Markup {
     html! {
+        @if people.is_empty() && floodline_names::Name::new(name).is_one_word() { p.urgent { (language.text("one-word")) } }
         section #results aria-label=(language.text("results")) {
             @if people.is_empty() {
-                @if floodline_names::Name::new(name).is_one_word() { p.urgent { (language.text("one-word")) } }
                 div.person { h2 { (language.text("not-yet")) } p { (language.text("not-yet-why")) } }
             }
             @for person in people { (card(language, person)) }
