@@ -163,3 +163,14 @@ fn a_guest_who_is_listed_after_a_sighting_is_in_the_shelter() {
     confirm_guests(&laptop, report);
     assert_latest(&laptop, report, "In a shelter Gym");
 }
+
+#[test]
+fn an_import_asks_whether_a_guest_came_back_on_the_day_that_they_left() {
+    let (laptop, day) = (Laptop::start(), days_ago(2));
+    import_row(&laptop, "Gym", "arrived,left", format!("{},{day}", days_ago(6)));
+    let file = format!("place,name,age,arrived,left\nGym,{NAME},58,{day},\n");
+    assert_eq!(import(&laptop, "rosters", &file), (json!([0, 0, 0]), vec![json!(2)]));
+    laptop.says(&["import", "rosters", &laptop.file("back.csv", &file), "--namesakes", "new"]);
+    assert!(laptop.kiosk(NAME).contains("Gym"));
+    assert_eq!(import(&laptop, "rosters", &file).0, json!([0, 0, 1]));
+}

@@ -17,6 +17,7 @@ use super::twins::Twins;
 use super::{Context, Namesakes};
 use crate::entry::SINCE;
 use crate::ids::fingerprint;
+use crate::seen::Seen;
 
 /// Of the rows in one file that have the same name and age, this many are known again by their field's name alone.
 const NAMESAKES_KNOWN_BY_FIELD: usize = 4;
@@ -140,6 +141,7 @@ fn relation(stored: &Stored, row: &Row, context: &Context) -> Option<Relation> {
     let was_listed = has_same_id || !stored.marks.is_empty() || was_made_from(stored, row);
     let relation = match stored.left_at() {
         Some(left_at) if is_back(stored, row, left_at) && !is_own_export => return None,
+        Some(left_at) if may_be_back_that_day(stored, row, left_at) && !is_own_export => Doubtful,
         Some(_) if row.left_by.is_none() && (!was_listed || relation == Moved) => Doubtful,
         _ => relation,
     };
@@ -151,6 +153,15 @@ fn is_back(stored: &Stored, row: &Row, left_at: i64) -> bool {
     let last_listed = stored.marks.iter().filter_map(|mark| Some(mark.as_of?.last)).fold(left_at, i64::max);
     (matches!(row.arrived, Some(Ok(at)) if at > left_at) && has_same_arrival(stored, row) != Some(true))
         || (row.left_by.is_none() && row.as_of.is_some_and(|as_of| as_of.first > last_listed))
+}
+
+/// Whether a row has a guest here, with a new arrival that is only the day on which they left. They may have come back
+/// that day, or the row may be from that morning's register.
+fn may_be_back_that_day(stored: &Stored, row: &Row, left_at: i64) -> bool {
+    row.left_by.is_none()
+        && matches!(row.arrived, Some(Ok(at)) if (at..=Seen::day_or_moment(at).until).contains(&left_at))
+        && has_same_arrival(stored, row) == Some(false)
+        && !stored.has_had(Notes, row)
 }
 
 /// Nothing if the row gives no arrival.
