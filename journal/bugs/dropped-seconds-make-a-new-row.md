@@ -10,6 +10,6 @@ Status: open, partly fixed
 
 **What is left.** A living person whom 0.3.0 imported with seconds is still added again by a copy without them, as a second entry that says the same.
 
-**Cost.** One more short field for a row with seconds, and 59 more keys to look up for a new death with a time to the minute.
+**Cost.** One more short field for a row with seconds, and 59 more keys to look up for a new death with a time to the minute. In three alternate runs on a busy machine, importing 5,000 such deaths took the device 6.7 to 7.3 s of CPU, against 2.0 to 2.1 s in release 0.3.0. For 5,000 living people it was 2.2 to 2.4 s against 1.9 to 2.1 s, which includes other changes to imports. Trying each second for everybody would thus triple the cost of a list, so it is kept for the dead.
 
 **Test.** The tests of lists and stocktakes that have lost their seconds, in `crates/lab/tests/desk/deaths.rs`. The key in the test of 0.3.0 was taken from that release's own import. `known_bug_…` in that file shows what is left.
