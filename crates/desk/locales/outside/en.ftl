@@ -19,6 +19,7 @@ ask = Contact the shelters’ staff
 ask-why = Many details are given only in person. This is neither good news nor bad.
 not-yet = No news here yet
 not-yet-why = That does not mean that nobody has found them. Try another spelling, and search again tomorrow.
+one-word = One name alone finds only people who are listed under just that name. Add their last name, and search again.
 more = More people have a name like this than this page shows. Add a middle name, or contact the shelters’ staff.
 limits = News from some camps travels by truck, and can take several days. Different people can have the same name.
 not-a-name = Type one person’s name, with at most 120 characters.
