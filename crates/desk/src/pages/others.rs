@@ -102,7 +102,7 @@ impl Others {
     /// Copies of one report, which shelters have imported or accepted while they were apart, count once.
     pub fn open_reports(&self) -> usize {
         let open = Vec::from_iter(self.maybe.iter().filter(|other| is_an_open_report(other)));
-        let is_a_copy = |one: &Entry, of: &Entry| one.is_twin_of(of) || one.shares_a_key_with(of);
+        let is_a_copy = |one: &Entry, of: &Entry| one.is_twin_of(of) || one.ties().shares_a_draft_with(of.ties());
         (0..open.len()).filter(|&at| !open[..at].iter().any(|earlier| is_a_copy(open[at], earlier))).count()
     }
 
