@@ -153,12 +153,12 @@ impl<'a> Holders<'a> {
         self.count() >= COPIES && self.has_shelter()
     }
 
-    /// Whether it has reached as many sites as it is meant to.
+    /// Whether it has reached as many sites as it is meant to. That is at least one, even if every camp's shelter is lost.
     pub fn is_spread(&self) -> bool {
         let (mut sites, needed) = (FewSites::default(), COPIES.min(self.membership.shelter_sites().len()));
         self.devices.iter().take_while(|device| device.role == Role::Shelter).any(|device| {
             sites.add(self.membership.lasting_site(device));
-            sites.count >= needed
+            sites.count >= needed.max(1)
         })
     }
 
