@@ -84,8 +84,8 @@ pub struct Status {
     /// out of these counts: the new write is counted instead, on the device that made it.
     pub uncustodied: u64,
     pub oldest_uncustodied_s: Option<u64>,
-    /// Those of them that no other disk has whole, because no neighbour is in range or has room. They would be lost
-    /// with this device.
+    /// Those of them that no other disk is known to have whole, as when no neighbour is in range or has room. They may be
+    /// lost with this device.
     #[serde(default)]
     pub only_here: u64,
     /// This device's writes that are not yet lasting.

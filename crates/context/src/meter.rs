@@ -10,11 +10,13 @@ pub enum Work {
     Read,
     /// Each summary of a stored segment that is opened again.
     Decoding,
+    /// Each position whose write is looked up in the log.
+    Position,
 }
 
 /// Clones share their counts. The default counts nothing.
 #[derive(Clone, Default)]
-pub struct Meter(Option<Arc<[AtomicUsize; 3]>>);
+pub struct Meter(Option<Arc<[AtomicUsize; 4]>>);
 
 impl Meter {
     pub fn counting() -> Self {

@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use floodline_context::version::Span;
+use floodline_context::meter::Work;
+use floodline_context::version::{Position, Span};
 use floodline_disk::Disk;
 use floodline_record::{Digest, Update, UpdateId};
 
@@ -17,6 +18,9 @@ use crate::Lane;
 const DISK_BYTES_A_STUB: u64 = 4096;
 /// About the summaries of a full pass, in 15 MB.
 const MAX_STUBS: u64 = 1 << 19;
+/// One id is kept for this many bytes of disk, which is about as many as a handheld's log can hold. An id takes 12 bytes.
+const DISK_BYTES_AN_ID: u64 = 64;
+const MAX_IDS: u64 = 1 << 21;
 
 #[derive(Clone, Copy)]
 pub struct Stub {
@@ -68,6 +72,9 @@ pub(super) struct Outlines {
     /// Of older segments, only the updates that have bodies, each with its index. A pass brings its bundles after all of its
     /// segments, and about one update in eight has a body.
     bodies: Shelf<(u32, Stub)>,
+    /// The ids in the segments that somebody has asked about by position. Each writer's positions are spread over the whole
+    /// log, so without these every writer that asked would have the whole log decoded again.
+    ids: Shelf<UpdateId>,
 }
 
 impl Outlines {
@@ -102,6 +109,26 @@ impl Log {
             next = held.last + 1;
         }
         true
+    }
+
+    /// The update at a position whose summary the log retains, and how many summaries were decoded to find it.
+    pub fn id_at(&self, disk: &dyn Disk, position: Position) -> (Option<UpdateId>, usize) {
+        self.meter.add(Work::Position, 1);
+        let Some((offset, held)) = self.overlapping(position.into()).next() else { return (None, 0) };
+        let (mut outlines, index) = (self.outlines.borrow_mut(), (position.n - held.first) as usize);
+        if let Some(stubs) = outlines.whole.lists.get(&offset) {
+            return (stubs.get(index).map(|stub| stub.id), 0);
+        } else if let Some(ids) = outlines.ids.lists.get(&offset) {
+            return (ids.get(index).copied(), 0);
+        }
+        let Some(segment) = self.contents(disk, offset) else { return (None, 0) };
+        let ids: Box<[_]> = segment.entries().map(|(_, update)| update.id).collect();
+        let found = (ids.get(index).copied(), ids.len());
+        // A loose entry's offset passes to the segment that it is sealed into.
+        if self.items[&offset].sealed {
+            outlines.ids.keep(offset, ids, (disk.capacity() / DISK_BYTES_AN_ID).min(MAX_IDS), |_, _| {});
+        }
+        found
     }
 
     /// As [`Self::visit_stubs`], for only the updates that have bodies.

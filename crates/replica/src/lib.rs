@@ -219,6 +219,7 @@ pub struct Replica {
     join_queue: JoinQueue,
     repeating: Repeating,
     hub: Hub,
+    questions: sync::placed::Questions,
     entrusted: Entrusted,
     links: Links,
     tunnels: Tunnels,
@@ -333,6 +334,7 @@ impl Replica {
             hearing: Hearing::default(),
             join_queue: JoinQueue::default(),
             hub: Hub::default(),
+            questions: Default::default(),
             entrusted: Entrusted::open(&*disk),
             links: Links::new(started),
             tunnels: Tunnels::default(),
@@ -562,6 +564,7 @@ impl Replica {
             let grown = self.body_store.take_grown();
             signer!(self).give_receipts(&mut self.cx, &mut self.links, &self.exchanges, grown);
             self.send_evidence();
+            self.questions.answer_some(&mut self.cx, &self.enrolment, &self.log, &mut self.links);
             self.release_held_back();
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
             self.scoping.note_gained(&mut self.cx, around, self.body_store.take_gained());

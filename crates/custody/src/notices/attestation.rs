@@ -42,20 +42,6 @@ impl Attestation {
         membership.verify(self.witness, ATTESTATION, &encode(&self.writes), &self.signature)
     }
 
-    /// Answers a peer. There is nothing to say if the log retains none of the positions.
-    pub fn of(
-        disk: &dyn Disk,
-        enrolment: &Enrolment,
-        log: &Log,
-        positions: Vec<Position>,
-    ) -> Result<Option<Self>, Fault> {
-        if positions.len() > MAX_ATTESTED {
-            return Err(Fault::Overloaded);
-        }
-        let writes = Vec::from_iter(writes_at(disk, log, positions).into_iter().map(|(position, id)| (id, position)));
-        Ok((!writes.is_empty()).then(|| Self::sign(enrolment, writes)))
-    }
-
     /// What a shelter should publish in answer to other devices' notices of doubts, for the positions that it holds.
     /// A vehicle answers too while only one shelter could, since that may be the device whose word is in doubt.
     /// Nothing if it has never had anything to answer.
@@ -88,8 +74,8 @@ impl Attestation {
         asked.retain(|positions| !positions.is_empty());
         // A hub that is lost never takes its notice down, and must not crowd out the others.
         let share = MAX_PUBLISHED.div_ceil(asked.len().max(1));
-        let found = writes_at(disk, log, asked.into_iter().flat_map(|positions| positions.into_iter().take(share)));
-        let mut writes = Vec::from_iter(found.into_iter().map(|(position, id)| (id, position)));
+        let mut writes =
+            writes_at(disk, log, asked.into_iter().flat_map(|positions| positions.into_iter().take(share)));
         writes.sort_unstable();
         (!writes.is_empty() || gossip.get((Topic::Attestations, me)).is_some())
             .then(|| writes.chunks(MAX_ATTESTED).map(|writes| Self::sign(enrolment, writes.to_vec())).collect())

@@ -9,14 +9,16 @@ use floodline_fleet::Role;
 use crate::camp::election::Duty;
 use crate::client::view;
 use crate::custody::Standing;
+use crate::custody::copies::Wanted;
+use crate::custody::holdings::{BodyRange, Holdings};
 use crate::hub::MAX_NAMED;
 use crate::link::refusal;
 use crate::log::forks;
-use crate::member::LocalView;
+use crate::member::{LocalView, Outbox};
 use crate::membership::Membership;
 use crate::repair::lost_writes::LostWrites;
 use crate::repair::restored_writes;
-use crate::version::VersionVector;
+use crate::version::{Stream, VersionVector};
 use crate::{Millis, Replica};
 
 /// Counts since this start.
@@ -61,6 +63,24 @@ fn awaited_at(shelter: &VersionVector, local: LocalView, membership: &Membership
     (writes > 0 && !waits_for.is_empty()).then_some(HeldBack { writes, waits_for })
 }
 
+/// The writes, other than those that have been `rewritten`, of which no other device has taken or pledged a copy.
+fn count_only_here<'a>(
+    outbox: &Outbox,
+    rewritten: &BTreeSet<u64>,
+    other_pledges: impl Fn(Stream) -> Vec<&'a Holdings>,
+) -> u64 {
+    let mut pledges = BTreeMap::new();
+    let mut is_pledged = |Wanted { lane, position, .. }| {
+        position.is_some_and(|position| {
+            let pledges = pledges.entry(position.stream).or_insert_with(|| other_pledges(position.stream));
+            pledges.iter().any(|holdings| holdings.covers(BodyRange { lane, span: position.into() }))
+        })
+    };
+    let is_lone = |number| outbox.backlog.is_only_here(number) && !rewritten.contains(&number);
+    let lone = outbox.ids_from(Standing::Saved).filter(|&id| outbox.get(id).is_some_and(|own| is_lone(own.number)));
+    lone.filter_map(|id| outbox.wanted(id)).filter(|&write| !is_pledged(write)).count() as u64
+}
+
 impl Replica {
     pub(super) fn status(&self, catching_up: bool) -> Status {
         let mut disk = BTreeMap::new();
@@ -73,6 +93,10 @@ impl Replica {
         let standing_at = |lane, position| self.holders_at(lane, position).0.standing();
         let mut standings = restored_writes::standings(&*self.cx.disk, standing_at);
         standings.extend(own.map(|own| (own.at, own.standing())));
+        let other_pledges = |stream| {
+            let is_other = |device| device != self.me.device && !self.membership.is_lost(device);
+            self.pledges(stream).filter(|&(device, _)| is_other(device)).map(|(_, holdings)| holdings).collect()
+        };
         let short_of = |goal| standings.iter().filter(move |&&(_, standing)| standing < goal);
         let neighbours = self.links.iter().filter_map(|(&id, link)| {
             link.peer.as_ref().map(|peer| Neighbour {
@@ -130,7 +154,7 @@ impl Replica {
             disk,
             uncustodied: short_of(Standing::Custodied).count() as u64,
             oldest_uncustodied_s: short_of(Standing::Custodied).map(|&(at, _)| view::age_of(self.cx.wall, at)).max(),
-            only_here: self.outbox.backlog.count_lone(),
+            only_here: count_only_here(&self.outbox, rewritten, other_pledges),
             not_lasting: short_of(Standing::Lasting).count() as u64,
             stranded: self.stranded().count(rewritten),
             held_back: self
@@ -173,7 +197,7 @@ mod tests {
     use serde_json::json;
 
     use crate::Millis;
-    use crate::testbed::{Testbed, released};
+    use crate::testbed::{Testbed, noise, released};
 
     #[test]
     fn a_truck_has_a_backlog_for_a_phone_that_has_yet_to_become_its_own_hub() {
@@ -199,6 +223,41 @@ mod tests {
     fn status(bed: &mut Testbed, device: usize) -> Status {
         let Reply::Status(status) = bed.ask(device, Request::Status) else { panic!("there is always a status") };
         *status
+    }
+
+    #[test]
+    fn a_write_is_only_here_until_another_disk_is_known_to_have_it_and_a_restart_changes_nothing() {
+        for role in [Shelter, Handheld] {
+            let mut bed = Testbed::new(&[role, Truck]);
+            let counts_around_a_restart = |bed: &mut Testbed| {
+                let before = status(bed, 0).only_here;
+                bed.wait(Millis::minutes(1));
+                bed.restart(0, false);
+                [before, status(bed, 0).only_here]
+            };
+            // They are bulk, about which a hub is asked only a few at a time.
+            (0..150).for_each(|n| _ = bed.create(0, json!({ "text": noise(n, 30_000) })));
+            assert_eq!(counts_around_a_restart(&mut bed), [150, 150], "{role:?}");
+            bed.wait(Millis::minutes(1));
+            bed.meet(1, 0);
+            bed.create(0, json!({ "name": "Ana Ruiz" }));
+            assert_eq!(counts_around_a_restart(&mut bed), [1, 1], "{role:?}");
+        }
+    }
+
+    #[test]
+    fn a_write_that_the_hub_has_taken_is_not_only_here_after_a_restart() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        bed.gather();
+        bed.wait(Millis::minutes(1));
+        bed.create(1, json!({ "name": "Ana Ruiz" }));
+        bed.wait(Millis::seconds(1));
+        bed.freeze_links();
+        bed.create(1, json!({ "name": "Bo Chen" }));
+        assert_eq!(status(&mut bed, 1).only_here, 1);
+        bed.scatter();
+        bed.restart(1, false);
+        assert_eq!(status(&mut bed, 1).only_here, 1);
     }
 
     #[test]

@@ -75,7 +75,7 @@ impl Replica {
                 // A laptop's import would fill every phone with second copies, and leave no room for a sighting's third.
                 self.outbox.backlog.is_log_failing = !is_copied && self.me.role != floodline_fleet::Role::Shelter;
                 if let Some(number) = self.outbox.get(id).map(|own| own.number) {
-                    self.outbox.backlog.note_whether_lone(number, holders.len() == 1);
+                    self.outbox.backlog.note_whether_lone(number, holders.len() <= 1);
                 }
                 if has_room && !is_copied {
                     self.outbox.backlog.go_on_retrying();

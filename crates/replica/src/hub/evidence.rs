@@ -21,9 +21,9 @@ use crate::log::Entry;
 use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
 use crate::sync::Exchanges;
-use crate::sync::placed::{Doubts, Verdict};
+use crate::sync::placed::{Doubts, Verdict, spans_of};
 use crate::timers::Timer;
-use crate::version::{HighWaterMarks, Position, Stream};
+use crate::version::{HighWaterMarks, Position, Span, Stream};
 use crate::{LinkId, Millis, Replica};
 
 /// A new hub hears from its keepers before it concludes that nobody holds a write.
@@ -72,14 +72,10 @@ impl Ledger {
             .collect()
     }
 
-    /// Returns the writes whose positions were false, by writer.
-    fn take_verdicts(&mut self, verdicts: Vec<Verdict>) -> BTreeMap<LinkId, Vec<UpdateId>> {
+    /// Forgets the positions that were false, and returns their writes, by writer.
+    fn take_false_verdicts(&mut self, verdicts: &[Verdict]) -> BTreeMap<LinkId, Vec<UpdateId>> {
         let mut misplaced = BTreeMap::<_, Vec<_>>::new();
-        for Verdict { write, position, writer, is_true } in verdicts {
-            if is_true {
-                self.review_from(position);
-                continue;
-            }
+        for &Verdict { write, position, writer, .. } in verdicts.iter().filter(|verdict| !verdict.is_true) {
             for key in Lane::BOTH.map(|lane| (lane, position, writer)) {
                 if self.awaited.get(&key).is_some_and(|&(awaited, _)| awaited == write) {
                     self.awaited.remove(&key);
@@ -88,6 +84,14 @@ impl Ledger {
             misplaced.entry(writer).or_default().push(write);
         }
         misplaced
+    }
+
+    /// The positions whose holders may have changed, and any others that have just been `confirmed`.
+    fn take_unreviewed(&mut self, confirmed: impl Iterator<Item = Position>) -> Vec<Span> {
+        let tails = std::mem::take(&mut self.unreviewed);
+        let mut spans = spans_of(confirmed.filter(|it| tails.get(&it.stream).is_none_or(|&from| it.n < from)));
+        spans.extend(tails.into_iter().map(|(stream, first)| Span { stream, first, last: u32::MAX }));
+        spans
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = BodyRange> {
@@ -341,7 +345,7 @@ impl Hub {
 
 impl Replica {
     /// Everything that speaks of a stream: this device's own hold, its keepers' receipts, and the gossip state.
-    fn pledges(&self, stream: Stream) -> impl Iterator<Item = (DeviceId, &Holdings)> {
+    pub(crate) fn pledges(&self, stream: Stream) -> impl Iterator<Item = (DeviceId, &Holdings)> {
         let receipts = self.hub.ledger.receipts.get(&stream).into_iter().flatten();
         // A device that is here speaks for itself: a notice may be from before it lost its disk.
         let is_here = move |device| {
@@ -477,22 +481,26 @@ impl Replica {
             self.hub.doubts().review(&mut self.cx, self.me.device, &self.membership, &self.gossip, &self.log);
         let forked = self.gossip.forked_streams().filter(|&stream| stream != self.stream);
         verdicts.extend(self.hub.ledger.verdicts_on_forks(forked, &self.log));
-        for (writer, writes) in self.hub.ledger.take_verdicts(verdicts) {
+        for (writer, writes) in self.hub.ledger.take_false_verdicts(&verdicts) {
             self.send(writer, ToMember::Resend(writes));
         }
         self.hub.doubts().ask_peers(&mut self.cx, &mut self.links, &self.exchanges);
         self.hub.ask_members_for_receipts(&mut self.cx, &mut self.links);
         let mut proofs: BTreeMap<LinkId, (Evidence, BTreeSet<(DeviceId, Stream)>)> = BTreeMap::new();
         let mut done = Vec::new();
-        for (stream, from) in std::mem::take(&mut self.hub.ledger.unreviewed) {
+        // A writer is told of these even if no mark is due. It stores that, and no hub has to ask about them again.
+        let confirmed = verdicts.iter().filter(|it| it.is_true).map(|it| (it.position, it.writer));
+        let confirmed = BTreeSet::from_iter(confirmed);
+        for span in self.hub.ledger.take_unreviewed(confirmed.iter().map(|&(position, _)| position)) {
+            let stream = span.stream;
             for lane in Lane::BOTH {
-                let mut start = Bound::Included((lane, Position { stream, n: from }, LinkId(0)));
+                let mut start = Bound::Included((lane, Position { stream, n: span.first }, LinkId(0)));
                 let last = |n| (lane, Position { stream, n }, LinkId(u64::MAX));
                 while let Some((&first, _)) =
-                    self.hub.ledger.awaited.range((start, Bound::Included(last(u32::MAX)))).next()
+                    self.hub.ledger.awaited.range((start, Bound::Included(last(span.last)))).next()
                 {
                     let (holders, until) = self.holders_at(lane, first.1);
-                    let (standing, witnesses) = (holders.standing(), holders.witnesses());
+                    let (standing, witnesses, until) = (holders.standing(), holders.witnesses(), until.min(span.last));
                     // Where the camp has had no room, the writer's own copy may make the third. That is for it to say.
                     // So may a copy that a full device keeps whole, which its anchor names and its receipts do not.
                     let is_unsteady =
@@ -510,23 +518,26 @@ impl Replica {
                             standing > *told || (is_one_short && *told < Standing::Lasting),
                             &mut self.hub.ledger.doubts,
                         );
-                        if is_due && !doubts.holds_up(&mut self.cx, (position, writer, *id)) {
-                            *told = standing.max(*told);
+                        let is_due = is_due && !doubts.holds_up(&mut self.cx, (position, writer, *id));
+                        if is_due || confirmed.contains(&(position, writer)) {
                             let (evidence, needed) = proofs.entry(writer).or_default();
                             evidence.writes.push((*id, position));
                             let proof = doubts.take_proof((position, writer, *id));
                             evidence.attestations.extend(proof.filter(|it| evidence.attestations.last() != Some(it)));
-                            if is_one_short && evidence.notices.is_empty() {
+                            if is_due && is_one_short && evidence.notices.is_empty() {
                                 evidence.notices.extend(self.gossip.on(Topic::Anchor).cloned());
                             }
-                            needed.extend(witnesses.iter().map(|&witness| (witness, stream)));
+                            if is_due {
+                                *told = standing.max(*told);
+                                needed.extend(witnesses.iter().map(|&witness| (witness, stream)));
+                            }
                         }
                         settled.extend((*told == Standing::Settled).then_some(key));
                     }
                     for key @ (.., writer) in settled {
                         done.extend(self.hub.ledger.awaited.remove(&key).map(|(id, _)| (id, writer)));
                     }
-                    if until == u32::MAX {
+                    if until == span.last {
                         break;
                     }
                     start = Bound::Excluded(last(until));

@@ -182,6 +182,11 @@ impl Links {
         }
     }
 
+    /// What has been sent on a link, and has yet to leave the device.
+    pub(crate) fn queued_bytes(&self, id: LinkId) -> usize {
+        self.open.get(&id).map_or(0, |link| link.channel.queued())
+    }
+
     /// While it has no hub, nothing is sent. `attach` tells the next one all that it needs.
     pub(crate) fn tell_hub(&mut self, cx: &mut Context, message: ToHub) {
         if let Some(hub) = self.upstream {

@@ -66,6 +66,11 @@ impl Deref for IndexedLog {
 }
 
 impl IndexedLog {
+    #[cfg(test)]
+    pub fn count_work_with(&mut self, meter: crate::meter::Meter) {
+        self.log.meter = meter;
+    }
+
     /// New items get offsets from `first_free` on, or later ones.
     pub fn open(disk: &dyn Disk, me: &Claims, options: &Options, wall: Timestamp, first_free: Offset) -> Self {
         let mut log = Log::open(disk);

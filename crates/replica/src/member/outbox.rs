@@ -184,6 +184,9 @@ impl Outbox {
         let (record, at) = (update.record(), update.at);
         if mark.standing == Standing::Saved {
             self.backlog.add(number, id, bytes.into(), made);
+            if mark.position.is_some_and(|position| position.stream.0.device != id.writer.device) {
+                self.backlog.note_other_copy(number);
+            }
         }
         self.unplaced.extend((mark.position.is_none() && mark.standing == Standing::Saved).then_some(number));
         self.writes.insert(id, Own { number, record, lane, at, mark, seen, made, placed: Millis(0), has_body, bytes });
@@ -431,7 +434,8 @@ impl Outbox {
 
     pub fn next_to_hand(&mut self, disk: &dyn Disk) -> Option<Handed> {
         while self.unanswered.len() < WINDOW && self.unanswered.values().sum::<u64>() < WINDOW_BYTES {
-            let (number, id) = self.unsent.pop_first()?;
+            let (number, id) =
+                self.unsent.first_entry().filter(|it| !self.backlog.must_yield(*it.key()))?.remove_entry();
             if let Some(handed) = Self::row(disk, number) {
                 self.unanswered.insert(id, handed.write.bytes());
                 return Some(handed);
@@ -468,6 +472,9 @@ impl Outbox {
         now: Millis,
     ) {
         self.unanswered.remove(&id);
+        if let Some(own) = self.writes.get(&id).filter(|_| teller.is_some_and(|it| it != id.writer.device)) {
+            self.backlog.note_other_copy(own.number);
+        }
         if let Some(own) = self.writes.get(&id).filter(|_| position.is_none()) {
             // The hub keeps it until it can be placed.
             self.unsent.remove(&own.number);

@@ -775,13 +775,9 @@ impl Replica {
                 let (budget, peer) = (self.budget(), self.links.peer(id).ok_or(Fault::OutOfTurn)?);
                 compared.take(&mut self.cx, budget, &self.membership, &self.log, peer)?
             }
-            SyncMessage::Attest(positions) => {
-                if let Some(it) = placed::Attestation::of(&*self.cx.disk, &self.enrolment, &self.log, positions)? {
-                    self.send(id, SyncMessage::Attestation(it));
-                }
-            }
+            SyncMessage::Attest(positions) => self.questions.take(id, positions)?,
             SyncMessage::Attestation(it) if it.witness == self.me.device => return Err(Fault::Forged),
-            SyncMessage::Attestation(it) => self.hub.doubts().take_attestation(&self.membership, it)?,
+            SyncMessage::Attestation(it) => self.hub.doubts().take_answer(&self.cx, &self.membership, id, it)?,
             SyncMessage::Piece(piece) => self.take_piece(id, piece)?,
             SyncMessage::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
             SyncMessage::Unasked(offer) if exchange.bond == Bond::Far => exchange.loading.expect_unasked(offer)?,

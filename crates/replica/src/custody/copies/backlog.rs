@@ -2,6 +2,8 @@
 //!
 //! The writer asks its hub to copy a window of them at a time, and the hub answers each request once. A write leaves
 //! the queue only when it has its copies, so no limit at the hub can make the camp forget one.
+//!
+//! Fresh writes go first. Next come the older writes that no other disk has, whose 2 minutes begin when company arrives.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -13,6 +15,8 @@ use crate::Millis;
 
 /// A fresh write may have to wait on the link behind this much of older ones. While fresh ones queue, no more are sent.
 const BACKGROUND_WINDOW_BYTES: u64 = 16 << 10;
+/// With the background's window, it is no more than a hub takes beside the window of fresh writes.
+const LONE_WINDOW_BYTES: u64 = WINDOW_BYTES - BACKGROUND_WINDOW_BYTES;
 /// The log moves lighter writes in fewer bytes than the relay, since it seals many together. A heavier one gains more by
 /// crossing the radio twice, and not three times.
 const LIGHT_BYTES: u64 = 8 << 10;
@@ -32,8 +36,6 @@ struct Uncopied {
     was_deferred: bool,
     /// The neighbour that was last known to have its second copy.
     second_holder: Option<DeviceId>,
-    /// No other disk is known to have it whole.
-    is_lone: bool,
 }
 
 impl Uncopied {
@@ -85,11 +87,33 @@ impl Queue {
     }
 }
 
+/// The writes that no other disk is known to have whole, by number, each with its cost.
+#[derive(Default)]
+struct OnlyHere {
+    costs: BTreeMap<u64, u64>,
+    total_cost: u64,
+}
+
+impl OnlyHere {
+    fn insert(&mut self, write: &Uncopied) {
+        self.remove(write.number);
+        self.costs.insert(write.number, write.cost);
+        self.total_cost += write.cost;
+    }
+
+    fn remove(&mut self, number: u64) {
+        self.total_cost -= self.costs.remove(&number).unwrap_or(0);
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Backlog {
     /// Fresh writes have a window of their own, so that they never wait behind bulk or older ones.
     urgent: Queue,
+    /// Older writes that were on this disk alone when they were queued.
+    lone: Queue,
     background: Queue,
+    only_here: OnlyHere,
     /// The hub could find no more holders for these. They wait until it says that it may.
     deferred: BTreeMap<u64, Uncopied>,
     /// Those that have not been tried since it last said so, in their turns.
@@ -111,16 +135,9 @@ pub(crate) struct Backlog {
 impl Backlog {
     /// `made` is nothing for a write from before this start.
     pub fn add(&mut self, number: u64, id: UpdateId, bytes: u64, made: Option<Millis>) {
-        let write = Uncopied {
-            number,
-            id,
-            cost: cost(bytes),
-            made,
-            is_bulk: false,
-            was_deferred: false,
-            second_holder: None,
-            is_lone: true,
-        };
+        let write =
+            Uncopied { number, id, cost: cost(bytes), made, is_bulk: false, was_deferred: false, second_holder: None };
+        self.only_here.insert(&write);
         let Some(now) = made else { return self.background.push(write) };
         self.demote_overdue(now);
         let continues_bulk = self.last_bulk.is_some_and(|at| now - at < BURST_GAP) && self.background.waiting_cost > 0;
@@ -141,22 +158,40 @@ impl Backlog {
     /// The write is custodied. If the hub has been asked for it, its answer is still needed to open the window.
     pub fn remove(&mut self, number: u64) {
         self.urgent.remove(number);
+        self.lone.remove(number);
         self.background.remove(number);
         self.deferred.remove(&number);
+        self.only_here.remove(number);
+    }
+
+    /// Queues an older write, now that there may be holders for it. So many only copies that they are bulk are left to the log.
+    fn requeue(&mut self, write: Uncopied) {
+        let is_pressing = self.is_only_here(write.number) && self.only_here.total_cost < BULK_BYTES;
+        if is_pressing { self.lone.push(write) } else { self.background.push(write) }
+    }
+
+    /// Whether a write that has another copy must wait to be handed in, since only copies are queueing for the radio.
+    pub fn must_yield(&self, number: u64) -> bool {
+        !self.lone.waiting.is_empty() && !self.is_only_here(number)
     }
 
     /// The next write that the hub should be asked to copy, if a window has room.
     pub fn request_next(&mut self, now: Millis) -> Option<(UpdateId, Due)> {
         self.demote_overdue(now);
         let is_large = self.background.waiting_cost >= BULK_BYTES;
-        let spare = if self.urgent.requested_cost < WINDOW_BYTES { BACKGROUND_WINDOW_BYTES } else { 0 };
-        let write = self.urgent.request_next(WINDOW_BYTES).or_else(|| self.background.request_next(spare))?;
+        let (write, was_lone) = match self.urgent.request_next(WINDOW_BYTES) {
+            Some(write) => (write, false),
+            None if self.urgent.requested_cost >= WINDOW_BYTES => return None,
+            None if !self.lone.waiting.is_empty() => (self.lone.request_next(LONE_WINDOW_BYTES)?, true),
+            None => (self.background.request_next(BACKGROUND_WINDOW_BYTES)?, false),
+        };
         let (waited, is_urgent) = match write.age_if_urgent(now) {
             // The log had no chance to copy it before those holders came, and would take less of the radio.
             Some(age) if write.was_deferred && write.cost < LIGHT_BYTES => (age.min(now - self.invited), true),
             // The log of a hub that the device has only just joined has had no chance to copy it.
             Some(age) if write.was_deferred => (age.min(now - self.joined), true),
             Some(age) => (age, true),
+            None if was_lone && now - self.invited < FRESH_FOR => (now - self.invited, true),
             // The hub steps in only if the log stops making progress.
             None if self.is_log_failing => (FRESH_FOR, false),
             None if write.is_bulk || is_large => (Millis(0), false),
@@ -177,24 +212,32 @@ impl Backlog {
     }
 
     pub fn is_requested(&self, id: UpdateId) -> bool {
-        self.urgent.requested.contains_key(&id) || self.background.requested.contains_key(&id)
+        [&self.urgent, &self.lone, &self.background].iter().any(|queue| queue.requested.contains_key(&id))
     }
 
     /// The hub has answered a request.
     pub fn note_answer(&mut self, id: UpdateId, is_copied: bool) {
-        let write = self.urgent.take_answered(id).or_else(|| self.background.take_answered(id));
+        let queues = [&mut self.urgent, &mut self.lone, &mut self.background];
+        let write = queues.into_iter().find_map(|queue| queue.take_answered(id));
         match write {
             Some(write) if !is_copied => {
                 _ = self.deferred.insert(write.number, Uncopied { was_deferred: true, ..write })
             }
-            Some(_) => self.go_on_retrying(),
+            Some(write) => {
+                self.only_here.remove(write.number);
+                self.go_on_retrying();
+            }
             None => {}
         }
     }
 
     /// Some neighbour has room. Even if it could add nothing to the last write, it may be the next one's second disk.
     pub fn go_on_retrying(&mut self) {
-        (0..2).for_each(|_| self.retry_next());
+        for _ in 0..2 {
+            if !self.retry_next_lone() {
+                self.retry_next();
+            }
+        }
     }
 
     /// Remembers which neighbour has the second copy of a deferred write, if `holder` names one. Returns the one before.
@@ -219,46 +262,54 @@ impl Backlog {
         let mut untried = std::iter::from_fn(|| self.untried.pop_front());
         if let Some(write) = untried.find_map(|number| self.deferred.remove(&number)) {
             self.next_turn = write.number + 1;
-            self.background.push(write);
+            self.requeue(write);
         }
     }
 
     /// A full neighbour has made some room. The writes that have no second copy are tried, until one is refused.
     pub fn retry_seconds(&mut self) {
-        let mut lone = Vec::from_iter(self.deferred.values().filter(|write| write.is_lone));
+        let mut lone = Vec::from_iter(self.deferred.values().filter(|write| self.is_only_here(write.number)));
         lone.sort_by_key(|write| Reverse((write.cost, write.number)));
         self.untried_seconds = lone.into_iter().map(|write| write.number).collect();
-        self.go_on_retrying_seconds();
+        self.retry_next_lone();
     }
 
-    fn go_on_retrying_seconds(&mut self) {
+    /// Returns whether there was one left to try.
+    fn retry_next_lone(&mut self) -> bool {
         let mut untried = std::iter::from_fn(|| self.untried_seconds.pop());
-        if let Some(write) = untried.find_map(|number| self.deferred.remove(&number)) {
-            self.background.push(write);
-        }
+        untried.find_map(|number| self.deferred.remove(&number)).map(|write| self.requeue(write)).is_some()
     }
 
     /// The hub has said whether any other disk has a write whole.
     pub fn note_whether_lone(&mut self, number: u64, is_lone: bool) {
-        self.deferred.entry(number).and_modify(|write| write.is_lone = is_lone);
         if !is_lone {
-            self.go_on_retrying_seconds();
+            self.note_other_copy(number);
+            self.retry_next_lone();
+        } else if let Some(write) = self.deferred.get(&number) {
+            self.only_here.insert(write);
         }
     }
 
-    /// How many writes the hub has found no second disk for.
-    pub fn count_lone(&self) -> u64 {
-        let queues = [&self.urgent, &self.background];
-        let retried = queues.into_iter().flat_map(|queue| queue.waiting.values().chain(queue.requested.values()));
-        self.deferred.values().chain(retried).filter(|write| write.was_deferred && write.is_lone).count() as u64
+    /// Another device has taken the write whole.
+    pub fn note_other_copy(&mut self, number: u64) {
+        self.only_here.remove(number);
+    }
+
+    /// A write is only here from when it is made, or read from the disk, until another device is known to have it.
+    pub fn is_only_here(&self, number: u64) -> bool {
+        self.only_here.costs.contains_key(&number)
     }
 
     pub fn change_hub(&mut self, now: Millis) {
         (self.joined, self.is_log_failing) = (now, false);
         self.urgent.withdraw_requests();
-        self.background.withdraw_requests();
         self.retry(now);
-        std::mem::take(&mut self.deferred).into_values().for_each(|write| self.background.push(write));
+        let mut older = std::mem::take(&mut self.deferred);
+        for mut queue in [std::mem::take(&mut self.lone), std::mem::take(&mut self.background)] {
+            queue.withdraw_requests();
+            older.append(&mut queue.waiting);
+        }
+        older.into_values().for_each(|write| self.requeue(write));
     }
 }
 
@@ -346,6 +397,18 @@ mod tests {
             backlog.note_answer(id, is_copied);
             backlog.is_log_failing = !is_copied;
         }
+    }
+
+    #[test]
+    fn only_copies_go_before_other_old_writes_and_are_urgent_from_when_company_arrives() {
+        let (mut backlog, arrival) = (with_writes(4, 100, Millis(0)), Millis::hours(1));
+        for (seq, _) in requests(&mut backlog, Millis(0)) {
+            backlog.note_answer(id(seq.into()), false);
+            backlog.note_whether_lone(seq.into(), seq >= 2);
+        }
+        backlog.change_hub(arrival);
+        backlog.add(4, id(4), 100, Some(arrival));
+        assert_eq!(requests(&mut backlog, arrival), [(4, true), (2, true), (3, true), (0, false), (1, false)]);
     }
 
     #[test]

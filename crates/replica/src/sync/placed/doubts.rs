@@ -1,15 +1,16 @@
 //! A hub's search for a second device's word on the positions that its members await.
 //!
-//! It looks in its own log, and asks each peer that has the position. A hub with no room for summaries may meet nobody but
-//! the vehicle that named it, so what stays in doubt goes into a notice, which the shelters that hold the write answer.
+//! It looks in its own log, and then asks one peer that has the position. Another is asked only if that one does not answer.
+//! A hub with no room for summaries may meet nobody but the vehicle that named the position, so what stays in doubt goes
+//! into a notice, which the shelters that hold the write answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use floodline_record::{DeviceId, UpdateId};
 
 use super::attestation::{MAX_ATTESTED, MAX_DOUBTED};
-use super::{Attestation, can_second, check, spans_of};
+use super::{Attestation, Effort, can_second, spans_of};
 use crate::context::Context;
 use crate::gossip::state::{Content, GossipState, Topic};
 use crate::link::fault::Fault;
@@ -24,6 +25,11 @@ use crate::{LinkId, Millis};
 
 /// Time for a peer to answer, or for a vehicle to seal and send what it has just placed.
 const PUBLISH_AFTER: Millis = Millis::seconds(5);
+/// A peer that has answered nothing for this long is not counted on for the questions that it has.
+const ANSWER_WITHIN: Millis = Millis::seconds(5);
+/// The positions that one peer may have been asked about and not answered for. Their answers take about 12 KB. Positions
+/// that the peer has only just gained may take as many again, so that a new write's mark never waits behind a backlog.
+const WINDOW: usize = 512;
 
 /// A position, the member that awaits it, and the write that is said to be there.
 type Key = (Position, LinkId, UpdateId);
@@ -34,6 +40,25 @@ struct Doubt {
     is_true: bool,
     /// Since when the hub's log has been unable to tell, or a mark has been waiting for a witness.
     pressing_since: Option<Millis>,
+    /// Its key in `Doubts::queue`. Nothing while a peer is being asked.
+    turn: Option<u64>,
+    /// The peers that have been asked, and have not settled it.
+    tried: Vec<LinkId>,
+}
+
+/// A peer, or the hub's own log, as a source of answers. It looks at each doubt once when the doubt joins the queue, and once
+/// more if it gains the position only later.
+#[derive(Default)]
+struct Source {
+    /// The first turn in the queue that it has yet to look at.
+    next_turn: u64,
+    /// Its positions at the last look.
+    vector: VersionVector,
+    /// The doubts whose positions it has gained since it became a source.
+    gained: VecDeque<Key>,
+    unanswered: VecDeque<Vec<Key>>,
+    /// When it last answered, or was asked after it had answered everything.
+    active: Millis,
 }
 
 /// How a doubt has ended.
@@ -47,10 +72,14 @@ pub(crate) struct Verdict {
 #[derive(Default)]
 pub(crate) struct Doubts {
     open: BTreeMap<Key, Doubt>,
-    /// For each peer, the positions up to which it has been asked about every doubt. `LOCAL` is for the hub's own log.
-    asked: BTreeMap<LinkId, VersionVector>,
-    /// For each peer, the total of its vector when it was last asked, unless a doubt has been added since.
-    asked_at: BTreeMap<LinkId, u64>,
+    /// The open doubts that no peer is being asked about, in the order in which they came. A returning member's are then
+    /// together, which matters because a writer is sent the whole of each attestation that names one of its writes.
+    queue: BTreeMap<u64, Key>,
+    turns: u64,
+    /// `LOCAL` is the hub's own log.
+    sources: BTreeMap<LinkId, Source>,
+    /// The hub has yet to look up some doubts in its own log, which may spare asking anybody.
+    is_consulting_log: bool,
     /// The attestations that writers are to be sent with their next evidence.
     proofs: BTreeMap<Key, Arc<Attestation>>,
     verdicts: Vec<Verdict>,
@@ -68,13 +97,27 @@ impl Doubts {
     }
 
     pub fn add(&mut self, writer: LinkId, write: UpdateId, position: Position, teller: DeviceId) {
-        self.open.insert((position, writer, write), Doubt { teller, is_true: false, pressing_since: None });
-        self.asked_at.clear();
-        self.asked.values_mut().for_each(|asked| asked.lower(position.stream, position.n.saturating_sub(1)));
+        let key = (position, writer, write);
+        if !self.open.contains_key(&key) {
+            self.open
+                .insert(key, Doubt { teller, is_true: false, pressing_since: None, turn: None, tried: Vec::new() });
+            self.enqueue(key, None);
+        }
+    }
+
+    /// Puts a doubt that is still open at the end of the queue, unless it is in the queue already.
+    fn enqueue(&mut self, key: Key, tried: Option<LinkId>) {
+        if let Some(doubt) = self.open.get_mut(&key).filter(|doubt| doubt.turn.is_none()) {
+            doubt.tried.extend(tried);
+            doubt.turn = Some(self.turns);
+            self.queue.insert(self.turns, key);
+            self.turns += 1;
+        }
     }
 
     pub fn forget(&mut self, member: LinkId) {
         self.open.retain(|&(_, writer, _), _| writer != member);
+        self.queue.retain(|_, &mut (_, writer, _)| writer != member);
         self.proofs.retain(|&(_, writer, _), _| writer != member);
         self.verdicts.retain(|verdict| verdict.writer != member);
     }
@@ -95,10 +138,35 @@ impl Doubts {
     }
 
     fn close(&mut self, key @ (position, writer, write): Key, is_true: bool) {
-        self.verdicts.extend(self.open.remove(&key).map(|_| Verdict { write, position, writer, is_true }));
+        let Some(doubt) = self.open.remove(&key) else { return };
+        if let Some(turn) = doubt.turn {
+            self.queue.remove(&turn);
+        }
+        self.verdicts.push(Verdict { write, position, writer, is_true });
     }
 
-    pub fn take_attestation(&mut self, membership: &Membership, attestation: Attestation) -> Result<(), Fault> {
+    /// A peer answers its questions in order. One of release 0.3.0 skips those on which it has nothing to say.
+    pub fn take_answer(
+        &mut self,
+        cx: &Context,
+        membership: &Membership,
+        from: LinkId,
+        attestation: Attestation,
+    ) -> Result<(), Fault> {
+        let mut answered = Vec::new();
+        if let Some(source) = self.sources.get_mut(&from) {
+            let named = attestation.writes.first().map(|&(_, position)| position);
+            let is_answered = |question: &Vec<Key>| named.is_none_or(|it| question.iter().any(|key| key.0 == it));
+            let count = source.unanswered.iter().position(is_answered).map_or(0, |index| index + 1);
+            answered.extend(source.unanswered.drain(..count).flatten());
+            source.active = cx.now;
+        }
+        let taken = self.take_attestation(membership, attestation);
+        answered.into_iter().for_each(|key| self.enqueue(key, Some(from)));
+        taken
+    }
+
+    fn take_attestation(&mut self, membership: &Membership, attestation: Attestation) -> Result<(), Fault> {
         let mut ended = Vec::new();
         for &(write, position) in &attestation.writes {
             let doubts = self.within(position.into()).filter(|(_, doubt)| doubt.teller != attestation.witness);
@@ -125,28 +193,46 @@ impl Doubts {
         std::iter::successors(self.open.keys().next().map(|(position, ..)| position.stream), after)
     }
 
-    /// The doubts within `vector` that have yet to be put to this peer.
-    fn take_unasked(&mut self, peer: LinkId, vector: &VersionVector) -> Vec<Key> {
-        if self.open.is_empty() || self.asked_at.insert(peer, vector.total()) == Some(vector.total()) {
-            return Vec::new();
+    /// Takes a source out of the table, brought up to date with the positions that it has now.
+    fn take_source(&mut self, link: LinkId, vector: &VersionVector) -> Source {
+        let Some(mut source) = self.sources.remove(&link) else {
+            return Source { vector: vector.clone(), ..Source::default() };
+        };
+        if source.vector != *vector {
+            let gain = |stream| Span { stream, first: source.vector.get(stream) + 1, last: vector.get(stream) };
+            let spans = self.streams().filter(|&stream| source.vector.get(stream) < vector.get(stream)).map(gain);
+            let mut keys = Vec::from_iter(spans.flat_map(|span| self.within(span)).map(|(key, _)| key));
+            keys.sort_by_key(|&(_, writer, _)| writer);
+            source.gained.extend(keys);
+            source.vector.clone_from(vector);
         }
-        let asked = |stream| self.asked.get(&peer).map_or(0, |asked| asked.get(stream));
-        let grown = self.streams().filter(|&stream| asked(stream) < vector.get(stream));
-        let spans = Vec::from_iter(grown.map(|it| Span { stream: it, first: asked(it) + 1, last: vector.get(it) }));
-        spans.iter().for_each(|span| self.asked.entry(peer).or_default().raise(span.stream, span.last));
-        spans.into_iter().flat_map(|span| self.within(span)).map(|(key, _)| key).collect()
+        source
+    }
+
+    /// The next doubt in the queue whose position the source has.
+    fn next_queued(&self, source: &mut Source) -> Option<Key> {
+        let next = self.queue.range(source.next_turn..).find(|(_, key)| source.vector.has(key.0.into()));
+        source.next_turn = next.map_or(self.turns, |(turn, _)| turn + 1);
+        next.map(|(_, &key)| key)
     }
 
     fn consult_log(&mut self, cx: &mut Context, me: DeviceId, log: &Log) {
-        let keys = self.take_unasked(LOCAL, log.vector());
-        let checked = check(&*cx.disk, log, keys.iter().map(|&(position, _, write)| (write, position)));
-        for key @ (position, writer, write) in keys {
-            let Some(doubt) = self.open.get_mut(&key) else { continue };
-            match checked.get(&(write, position)) {
+        let (mut source, mut effort) = (self.take_source(LOCAL, log.vector()), Effort::step());
+        while !effort.is_spent()
+            && let Some(key @ (position, writer, write)) =
+                source.gained.pop_front().or_else(|| self.next_queued(&mut source))
+        {
+            let Some(doubt) = self.open.get_mut(&key).filter(|doubt| !doubt.is_true) else { continue };
+            match effort.check(&*cx.disk, log, (write, position)) {
                 Some(true) if writer != LOCAL && !can_second(me, doubt.teller, position) => doubt.is_true = true,
-                Some(&is_true) => self.close(key, is_true),
+                Some(is_true) => self.close(key, is_true),
                 None => {}
             }
+        }
+        self.sources.insert(LOCAL, source);
+        self.is_consulting_log = effort.is_spent();
+        if self.is_consulting_log {
+            cx.timers.set(Timer::Offer, cx.now + Millis(1));
         }
     }
 
@@ -170,9 +256,13 @@ impl Doubts {
         gossip: &GossipState,
         log: &Log,
     ) -> Vec<Verdict> {
-        self.consult_log(cx, me, log);
-        if std::mem::take(&mut self.should_read_notices) && !self.open.is_empty() {
-            self.read_notices(cx, me, membership, gossip);
+        if self.open.is_empty() {
+            (self.should_read_notices, self.is_consulting_log) = (false, false);
+        } else {
+            self.consult_log(cx, me, log);
+            if !self.is_consulting_log && std::mem::take(&mut self.should_read_notices) {
+                self.read_notices(cx, me, membership, gossip);
+            }
         }
         // The notice may be from an earlier run, or name the writes of a member that has left.
         let is_stale = || gossip.get((Topic::Doubts, me)).is_some_and(|notice| !notice.says(&Vec::<Span>::new()));
@@ -184,19 +274,50 @@ impl Doubts {
 
     pub fn ask_peers(&mut self, cx: &mut Context, links: &mut Links, exchanges: &Exchanges) {
         if self.open.is_empty() {
-            return self.asked.clear();
+            return self.sources.clear();
         }
-        self.asked_at.retain(|peer, _| *peer == LOCAL || exchanges.contains_key(peer));
-        self.asked.retain(|peer, _| *peer == LOCAL || exchanges.contains_key(peer));
+        let mut abandoned = Vec::new();
+        self.sources.retain(|&peer, source| {
+            let is_linked = peer == LOCAL || exchanges.contains_key(&peer);
+            if !is_linked || cx.now - source.active >= ANSWER_WITHIN {
+                abandoned.extend(source.unanswered.drain(..).flatten().map(|key| (key, is_linked.then_some(peer))));
+            }
+            is_linked
+        });
+        abandoned.into_iter().for_each(|(key, tried)| self.enqueue(key, tried));
+        if self.is_consulting_log {
+            return;
+        }
         for (&peer, exchange) in exchanges.iter().filter(|&(&peer, _)| !exchanges.is_thin(peer)) {
-            let (mut keys, device) =
-                (self.take_unasked(peer, &exchange.confirmed), links.peer(peer).map(|it| it.device));
-            keys.retain(|key| Some(self.open[key].teller) != device);
-            keys.sort_by_key(|&(_, writer, _)| writer);
-            for keys in keys.chunks(MAX_ATTESTED) {
-                links.send(cx, peer, SyncMessage::Attest(keys.iter().map(|&(position, ..)| position).collect()));
+            let Some(device) = links.peer(peer).map(|it| it.device) else { continue };
+            let mut source = self.take_source(peer, &exchange.confirmed);
+            while let question @ [_, ..] = &self.next_question(peer, device, &mut source)[..] {
+                if source.unanswered.is_empty() {
+                    source.active = cx.now;
+                }
+                source.unanswered.push_back(question.to_vec());
+                links.send(cx, peer, SyncMessage::Attest(question.iter().map(|&(position, ..)| position).collect()));
+            }
+            if !source.unanswered.is_empty() {
+                cx.timers.set(Timer::Offer, source.active + ANSWER_WITHIN);
+            }
+            self.sources.insert(peer, source);
+        }
+    }
+
+    /// Takes out of the queue the next doubts to put to a peer. There are none if its window is full.
+    fn next_question(&mut self, peer: LinkId, device: DeviceId, source: &mut Source) -> Vec<Key> {
+        let (mut question, unanswered) = (Vec::new(), source.unanswered.iter().map(Vec::len).sum::<usize>());
+        while question.len() < MAX_ATTESTED && unanswered < 2 * WINDOW {
+            let queued = |source| if unanswered < WINDOW { self.next_queued(source) } else { None };
+            let Some(key) = source.gained.pop_front().or_else(|| queued(source)) else { break };
+            let doubt = self.open.get_mut(&key).filter(|it| it.teller != device && !it.tried.contains(&peer));
+            if let Some(turn) = doubt.and_then(|doubt| doubt.turn.take()) {
+                self.queue.remove(&turn);
+                question.push(key);
             }
         }
+        question
     }
 
     /// What this device's notice of doubts should say. Nothing if it has never needed one.

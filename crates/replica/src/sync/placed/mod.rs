@@ -3,9 +3,12 @@
 //! Receipts speak of positions. A writer that believed a false position would take the receipts for another write as its
 //! own, and let go of the only copy. So no mark rests on one device's word: a second device must have found the write at
 //! that position in its own log. That is the writer itself, or a hub that did not name the position, or else a witness
-//! that signs an [`Attestation`].
+//! that signs an [`Attestation`]. The writer is told at once, and stores that the position is confirmed, so no later hub asks again.
 
+#[cfg(test)]
+mod crowd_tests;
 mod doubts;
+mod questions;
 mod tellers;
 #[cfg(test)]
 mod tests;
@@ -16,6 +19,7 @@ pub(crate) use floodline_custody::notices::attestation::Attestation;
 use floodline_record::DeviceId;
 
 pub(crate) use self::doubts::{Doubts, Verdict};
+pub(crate) use self::questions::Questions;
 pub(crate) use self::tellers::Tellers;
 use crate::version::Position;
 
