@@ -45,6 +45,11 @@ pub trait Device: Send {
         None
     }
 
+    /// What its cache keeps and what it watches for others, if its replica is running in this process.
+    fn watching(&self) -> Option<floodline_replica::Watching<'_>> {
+        None
+    }
+
     fn disk_use(&mut self) -> DiskUse;
 
     /// The most that its process has had resident since it last started. Zero if it has no process, or that is not known.

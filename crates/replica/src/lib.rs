@@ -67,6 +67,7 @@ use crate::custody::sheltered::Sheltered;
 use crate::districts::{Districts, Scoping, Stays, Surroundings, Unbundled};
 use crate::encounters::Encounters;
 use crate::gossip::state::GossipState;
+pub use crate::hub::watching::Watching;
 use crate::hub::{Entrusted, Hub, LostSpans, StandIns, Waiting, signer};
 pub use crate::index::{Pool, SearchAhead};
 pub use crate::leaving::{Archived, Leaving};
@@ -631,6 +632,13 @@ impl Replica {
         self.log.writers().may_have(id)
     }
 
+    /// For a simulator, which checks that each cache keeps only what its hub watches.
+    pub fn watching(&self) -> Watching<'_> {
+        let hub = self.links.upstream.filter(|_| self.subscribed && self.has_cache());
+        let hub = hub.map(|_| (self.links.hub_device().unwrap_or(self.me.device), self.subscription));
+        Watching { device: self.me.device, cache: &self.cache, subscribed_to: hub, as_hub: &self.hub }
+    }
+
     /// For rows of `Table::Desk`. The next `poll` syncs them.
     pub fn disk(&mut self) -> &mut dyn Disk {
         &mut *self.cx.disk
@@ -850,7 +858,9 @@ impl Replica {
         self.hand_in_orphans();
         self.exchanges.list_blocked_afresh();
         self.exchanges.list_unplaced_afresh();
-        self.await_the_rest();
+        if self.has_long_outbox {
+            self.await_again();
+        }
         self.pasts.review(
             &mut *self.cx.disk,
             &self.membership,

@@ -193,6 +193,8 @@ impl<'a> Island<'a> {
             Ok(turn) => turn,
             Err(trouble) => return self.fail(slot, trouble),
         };
+        self.check_cache(slot)?;
+        let station = &mut self.stations[slot];
         match station.device.computing_time() {
             Time::ZERO => self.act_on(slot, turn),
             time => {
@@ -201,6 +203,24 @@ impl<'a> Island<'a> {
             }
         }
         Ok(())
+    }
+
+    /// A cache keeps only what its hub watches. That is checked after each step of a story or a hostile world.
+    fn check_cache(&self, slot: Slot) -> Result<(), LabError> {
+        const MOST_RECORDS: usize = 512;
+        let find_unwatched = || {
+            let member = self.stations[slot].device.watching()?;
+            let hub = self.stations.iter().find(|station| Some(station.id()) == member.hub())?;
+            member.find_unwatched(&hub.device.watching()?, MOST_RECORDS)
+        };
+        let is_followed_closely = self.shared.settings.observer.as_ref().is_some_and(|it| it.wants_commits());
+        match is_followed_closely.then(find_unwatched).flatten() {
+            Some(record) => {
+                Err(self
+                    .breakdown(slot, Trouble::Breakdown(format!("its hub does not watch {record}, which it keeps"))))
+            }
+            None => Ok(()),
+        }
     }
 
     fn act_on(&mut self, slot: Slot, turn: Turn) {

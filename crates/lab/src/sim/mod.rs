@@ -216,6 +216,10 @@ impl Device for Simulated {
         self.running.as_mut().map(|running| &mut running.replica)
     }
 
+    fn watching(&self) -> Option<floodline_replica::Watching<'_>> {
+        self.running.as_ref().map(|running| running.replica.watching())
+    }
+
     fn disk_use(&mut self) -> DiskUse {
         self.disk.used()
     }

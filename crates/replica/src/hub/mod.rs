@@ -29,6 +29,7 @@ pub(crate) mod subscription;
 mod unshown;
 mod waiting;
 mod watchers;
+pub(crate) mod watching;
 mod whole_copies;
 mod written;
 
@@ -121,6 +122,8 @@ struct Member {
     forgotten: BTreeSet<floodline_record::Writer>,
     walker: bool,
     subscription: Subscription,
+    /// The fingerprint of the message with which it subscribed.
+    subscribed_with: [u8; 8],
     /// The notice that it was last sent of its own held-back writes.
     told_of_held_back: Option<floodline_api::HeldBack>,
     outgoing: Outgoing,
@@ -152,6 +155,7 @@ impl Member {
             forgotten: BTreeSet::new(),
             walker: false,
             subscription: Subscription::None,
+            subscribed_with: [0; 8],
             told_of_held_back: None,
             outgoing: Outgoing::default(),
             last_copies: HighWaterMarks::default(),

@@ -58,7 +58,7 @@ pub(super) enum Subscription {
 #[derive(Default)]
 pub(super) struct Feed {
     /// What the cache has, once it has every refresh sent so far.
-    vector: VersionVector,
+    pub vector: VersionVector,
     heads: HighWaterMarks,
     /// How many edits the hub had noted when its log last had no more than that.
     edits_noted: Option<u64>,
@@ -288,7 +288,9 @@ impl Replica {
             return Err(Fault::Overloaded);
         }
         let Subscription::None = self.hub.subscription(id)? else { return Err(Fault::OutOfTurn) };
-        self.send(id, ToMember::Subscribed(crate::storage::rows::fingerprint(&subscribe)));
+        let fingerprint = crate::storage::rows::fingerprint(&subscribe);
+        self.hub.members.entry(id).and_modify(|member| member.subscribed_with = fingerprint);
+        self.send(id, ToMember::Subscribed(fingerprint));
         if self.hub.replays.defer(&mut self.cx, &self.log, id, &subscribe) {
             self.hub.parked.insert(id, self.cx.now);
             *self.hub.subscription(id)? = Subscription::Parked(subscribe);

@@ -747,6 +747,9 @@ pub(crate) struct Refresh {
     pub edits: Option<Edits>,
     /// Exact as of the later vector.
     pub copies: Vec<(RecordId, Record)>,
+    /// The copies that the member has added, from what its own cache had. The sender knows nothing of them.
+    #[serde(skip)]
+    pub derived: std::collections::BTreeSet<RecordId>,
 }
 
 impl From<SyncMessage> for Message {

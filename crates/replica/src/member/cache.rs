@@ -344,7 +344,15 @@ impl Cache {
         (records, true)
     }
 
+    /// A cache keeps only what its hub watches. The hub watches each record of which it sends a copy, but not a lease that
+    /// has been returned since the refresh came. So a refresh loses whatever else it has for records that are not kept.
+    pub(super) fn drop_unwatched(&self, Refresh { updates, copies, derived, .. }: &mut Refresh) {
+        updates.retain(|update| self.kept.contains_key(&update.record()));
+        copies.retain(|(id, _)| self.kept.contains_key(id) || !derived.contains(id));
+    }
+
     pub fn refresh(&mut self, disk: &mut dyn Disk, mut refresh: Refresh) {
+        self.drop_unwatched(&mut refresh);
         let mut replaced = Vec::new();
         for (id, record) in std::mem::take(&mut refresh.copies) {
             self.keep(

@@ -70,7 +70,10 @@ impl Missed {
             let is_exact = matches!(cache.pinning(id), Some(Pinning::Lent | Pinning::Exact));
             let missed = by_record.remove(&id).unwrap_or_default();
             match cache.get(disk, id).filter(|_| is_exact).and_then(|copy| as_of(&self.heads, id, copy, &missed)) {
-                Some(copy) => refresh.copies.push((id, copy)),
+                Some(copy) => {
+                    refresh.derived.insert(id);
+                    refresh.copies.push((id, copy));
+                }
                 None => refresh.lapsed.push(id),
             }
         }

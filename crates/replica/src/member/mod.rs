@@ -137,12 +137,6 @@ impl Replica {
         self.has_long_outbox = writes.len() == MAX_AWAITED;
     }
 
-    pub(crate) fn await_the_rest(&mut self) {
-        if self.has_long_outbox {
-            self.await_again();
-        }
-    }
-
     pub(crate) fn hand_in(&mut self) {
         let Some(hub) = self.links.upstream.filter(|&hub| hub != LOCAL || self.duty.is_sequencing()) else { return };
         let mut writes = Vec::new();

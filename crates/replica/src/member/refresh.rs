@@ -57,6 +57,7 @@ impl Cache {
             copies.extend(copy.map(|copy| (id, copy)));
         }
         refresh.updates.retain(|update| copies.get_mut(&update.record()).map(|copy| copy.apply(update)).is_none());
+        refresh.derived.extend(copies.keys());
         refresh.copies.extend(copies);
     }
 
@@ -265,7 +266,7 @@ impl Replica {
 
     /// Takes out of a refresh what the cache does not need, and says whether there is room for the rest.
     fn can_take(&mut self, refresh: &mut Refresh) -> bool {
-        refresh.updates.retain(|update| self.cache.pinning(update.record()).is_some());
+        self.cache.drop_unwatched(refresh);
         if !self.fits(Use::Refresh, self.cache.room_needed(&*self.cx.disk, refresh)) {
             self.cache.condense(&*self.cx.disk, refresh);
         }

@@ -22,6 +22,7 @@ mod horizon;
 pub(crate) mod remerge;
 mod repair_wait;
 mod unmarked_stand_ins;
+mod unwatched;
 
 use floodline_disk::{Disk, DiskError, Table};
 use floodline_fleet::Claims;
@@ -56,6 +57,7 @@ const STEPS: &[Step] = &[
     // This derived the indexes again, as `derived` now does after the last step.
     Whole(|_, _| {}),
     Whole(departed::await_departed_guests),
+    Whole(unwatched::await_copies_of_former_leases),
     // Add new steps above this line.
 ];
 

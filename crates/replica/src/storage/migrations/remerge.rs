@@ -52,7 +52,10 @@ pub(super) fn remerge_records(disk: &mut dyn Disk, me: &Claims) {
 pub(super) fn await_new_copies(disk: &mut dyn Disk, me: &Claims, is_doubtful: fn(RecordId, &Record) -> bool) {
     let cache = Cache::open(disk, me.device);
     let is_doubtful = |&id: &_| cache.get(disk, id).is_some_and(|it| is_doubtful(id, &it));
-    let mut doubtful: BTreeSet<_> = cache.with_leases().filter(is_doubtful).collect();
+    await_copies_of(cache.with_leases().filter(is_doubtful).collect(), disk);
+}
+
+pub(super) fn await_copies_of(mut doubtful: BTreeSet<RecordId>, disk: &mut dyn Disk) {
     if !doubtful.is_empty() {
         doubtful.extend(awaiting_mended_copies(disk));
         disk.save(Table::State, KEY, &doubtful);

@@ -1,0 +1,39 @@
+//! An invariant that spans two devices: a cache keeps only what its hub watches.
+//!
+//! A copy that the hub does not watch is never updated, though the cache goes on calling it exact. Neither device can see
+//! that by itself, so the simulator compares the two.
+
+use floodline_record::{DeviceId, RecordId};
+
+use super::Hub;
+use super::subscription::Subscription;
+use crate::member::{Cache, Pinning};
+
+/// One device's side of it, both as a member and as a hub.
+pub struct Watching<'a> {
+    pub(crate) device: DeviceId,
+    pub(crate) cache: &'a Cache,
+    /// With the fingerprint of the subscription.
+    pub(crate) subscribed_to: Option<(DeviceId, [u8; 8])>,
+    pub(crate) as_hub: &'a Hub,
+}
+
+impl Watching<'_> {
+    /// The device that this one's cache follows, which may be itself.
+    pub fn hub(&self) -> Option<DeviceId> {
+        self.subscribed_to.map(|(hub, _)| hub)
+    }
+
+    /// A record that this device keeps as exact and `hub` does not watch, among the first `most` in the cache.
+    /// Nothing can be told while a refresh is on its way.
+    pub fn find_unwatched(&self, hub: &Watching, most: usize) -> Option<RecordId> {
+        let link = hub.as_hub.link_to(self.device)?;
+        let member = &hub.as_hub.members[&link];
+        let is_level = matches!(&member.subscription, Subscription::Live(feed) if feed.vector == self.cache.cut.vector);
+        if !is_level || self.subscribed_to != Some((hub.device, member.subscribed_with)) {
+            return None;
+        }
+        let is_exact = |id| matches!(self.cache.pinning(id), Some(Pinning::Exact | Pinning::Lent));
+        self.cache.with_leases().take(most).find(|&id| !hub.as_hub.watchers.contains(&(id, link)) && is_exact(id))
+    }
+}
