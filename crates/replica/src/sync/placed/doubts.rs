@@ -4,6 +4,7 @@
 //! A hub with no room for summaries may meet nobody but the vehicle that named the position, so what stays in doubt goes
 //! into a notice, which the shelters that hold the write answer.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -98,9 +99,8 @@ impl Doubts {
 
     pub fn add(&mut self, writer: LinkId, write: UpdateId, position: Position, teller: DeviceId) {
         let key = (position, writer, write);
-        if !self.open.contains_key(&key) {
-            self.open
-                .insert(key, Doubt { teller, is_true: false, pressing_since: None, turn: None, tried: Vec::new() });
+        if let Entry::Vacant(entry) = self.open.entry(key) {
+            entry.insert(Doubt { teller, is_true: false, pressing_since: None, turn: None, tried: Vec::new() });
             self.enqueue(key, None);
         }
     }
