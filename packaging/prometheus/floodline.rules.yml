@@ -59,11 +59,17 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "The hub of {{ $labels.camp }} runs another release than {{ $labels.instance }}."
+      # The threshold follows the usual age of reports, up to four days, so it does not recede when most camps fall silent.
       - alert: FloodlineCampSilent
-        expr: floodline_camp_report_age_seconds > on (job, instance) group_left 86400 + 2 * quantile by (job, instance) (0.5, floodline_camp_report_age_seconds)
+        expr: floodline_camp_report_age_seconds > on (job, instance) group_left clamp_max(86400 + 2 * quantile by (job, instance) (0.5, floodline_camp_report_age_seconds), 4 * 86400)
         labels: {severity: warning}
         annotations:
           summary: "The latest report from {{ $labels.camp }} is much older than usual."
+      - alert: FloodlineCampNeverReported
+        expr: floodline_camp_has_reported == 0 and min_over_time(floodline_camp_has_reported[30d] offset 3d) == 0
+        labels: {severity: warning}
+        annotations:
+          summary: "No report from {{ $labels.camp }} has come in three days of watching."
       - alert: FloodlineDistrictHasFailingCamps
         expr: floodline_district_failing_camps > 0
         labels: {severity: warning}

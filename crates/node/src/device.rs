@@ -354,6 +354,9 @@ impl Device {
         let put_off = clients.turns.take(true).into_iter().chain(clients.background.take_all());
         let put_off = put_off.map(|(request, (session, client))| Client { read: Some((request, session)), ..client });
         for Client { answer, call, read } in clients.requests.into_values().chain(put_off) {
+            if read.is_none() {
+                self.note_refused_write(failure);
+            }
             match read.filter(|_| matches!(failure, DiskError::Full | DiskError::Damaged(_))) {
                 Some((request, session)) => {
                     self.carried_over.push(Errand::Request(Box::new(request), session, answer, call))
@@ -460,7 +463,16 @@ impl Device {
         }
     }
 
+    /// The replica never sees such a write, or is dropped along with it.
+    fn note_refused_write(&self, failure: &DiskError) {
+        let is_for_lack_of_room = *failure == DiskError::Full || self.unrepaired.is_some();
+        self.options.refusals.iter().filter(|_| is_for_lack_of_room).for_each(|refusals| refusals.note_write());
+    }
+
     fn refuse(&mut self, errand: Errand, failure: &DiskError) {
+        if matches!(&errand, Errand::Request(request, ..) if !only_reads(request)) {
+            self.note_refused_write(failure);
+        }
         match errand {
             Errand::Request(_, _, answer, _) | Errand::Background(_, _, answer) => {
                 drop(answer.send(Err(failure.clone().into())));

@@ -203,6 +203,7 @@ impl Setup {
         let device = Device {
             folder: store_folder,
             options: Options {
+                refusals: Some(Default::default()),
                 holds_everything: config.hold_everything,
                 headquarters_budget: config.headquarters_budget.map(|budget| budget.as_u64()),
                 ..self.options

@@ -25,6 +25,7 @@ mod member;
 mod membership;
 mod options;
 pub mod press;
+mod refusals;
 mod repair;
 pub mod staging;
 mod storage;
@@ -83,6 +84,7 @@ pub use crate::membership::rulings::{Enrolled, Readers, is_key_of_a_ruling};
 pub use crate::membership::undoing::{Undoing, Undone};
 pub use crate::options::{Options, Policy};
 pub use crate::port::*;
+pub use crate::refusals::Refusals;
 use crate::repair::catch_up::CatchUp;
 use crate::repair::{Orphans, RepairWait};
 pub use crate::repair::{is_another_devices, salvage, tables_to_salvage};
@@ -351,7 +353,7 @@ impl Replica {
             hints: Default::default(),
             rounds: Default::default(),
             starved_contacts: 0,
-            tally: Tally::default(),
+            tally: Tally { refusals: options.refusals.clone().unwrap_or_default(), ..Tally::default() },
             enrolment,
             me,
             cx: Context {
@@ -596,6 +598,10 @@ impl Replica {
         if let Some(bytes) = self.history.long_past_due() {
             let has_room = self.fits(storage::eviction::Use::Notice, bytes);
             self.recorder().save_long_past(has_room);
+        }
+        if self.encounters.has_begun_to_refuse(&self.tally) {
+            let around = encounters::surroundings!(self);
+            self.encounters.raise_alarm(&mut self.cx, &mut self.links, around);
         }
         if let Some(row) = self.encounters.take_unsaved(&self.cx)
             && self.has_room_to_spare()

@@ -40,6 +40,8 @@ pub struct Options {
     /// For a disk whose commits save nothing. The replica shows what the disk has and hands it over to its neighbours,
     /// but takes in no data and pledges nothing. The host must give it only requests that read.
     pub is_read_only: bool,
+    /// The host's count of refusals, if it has refused some writes itself or may open another replica.
+    pub refusals: Option<crate::Refusals>,
     /// This shelter asks its peers for every body that they hold, and not only for its share. Other roles ignore it.
     pub holds_everything: bool,
     /// The most bytes that this device exchanges with any headquarters in a day, both ways together.

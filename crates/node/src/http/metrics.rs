@@ -89,6 +89,11 @@ fn render_camps(overview: &Overview) -> String {
     let mut out = Exposition::default();
     let reports = || overview.camps.iter().filter_map(|camp| Some((&*camp.name, camp.report.as_ref()?)));
     let healths = || reports().filter_map(|(camp, report)| Some((camp, report, report.health.as_ref()?)));
+    // Reports stay in their district, and a camp whose devices are all lost has nobody to make one.
+    let expected =
+        overview.camps.iter().filter(|it| it.district == overview.district && it.shelters + it.handhelds > 0);
+    let heard = expected.map(|camp| (labels(&[("camp", &camp.name)]), u8::from(camp.report.is_some())));
+    out.family("camp_has_reported", "For each camp of this district, 1 if a report from its hub has come.", heard);
     let ages = reports().map(|(camp, report)| (labels(&[("camp", camp)]), report.age_s));
     out.family("camp_report_age_seconds", "The age of the latest report from each camp's hub.", ages);
     let hubs = healths()

@@ -342,8 +342,10 @@ impl Replica {
             Request::Overview => {
                 let news =
                     news::News::new(&self.membership, self.cx.wall, &view::heard(&self.log, &self.cache)).by_camp();
+                let around = crate::encounters::surroundings!(self);
+                let own = self.encounters.look_at_camp(&self.cx, &self.links, around);
                 let Self { membership, districts, gossip, log, .. } = &*self;
-                let sources = Sources { membership, districts, gossip, log, news, wall: self.cx.wall };
+                let sources = Sources { membership, districts, gossip, log, news, own, wall: self.cx.wall };
                 Ok(Reply::Overview(self.encounters.overview(self.cx.now, &sources)))
             }
             Request::Locate(locate) => {

@@ -26,8 +26,7 @@ use crate::{Millis, Replica};
 pub(crate) struct Tally {
     pub contact: Traffic,
     pub camp: Traffic,
-    pub refused_writes: u64,
-    pub refused_carries: u64,
+    pub refusals: crate::Refusals,
     /// The latest first, each with when it ended.
     pub contacts: VecDeque<(Millis, Contact)>,
 }
@@ -171,8 +170,8 @@ impl Replica {
                 }),
             lost_writes: self.local().count_lost(&lost),
             may_have_lost_more: lost.are_uncounted,
-            refused_writes: self.tally.refused_writes,
-            refused_carries: self.tally.refused_carries,
+            refused_writes: self.tally.refusals.writes(),
+            refused_carries: self.tally.refusals.carries(),
             contact_traffic: self.tally.contact,
             camp_traffic: self.tally.camp,
             recent_contacts: self.tally.contacts.iter().map(ago).collect(),

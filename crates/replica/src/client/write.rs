@@ -220,7 +220,7 @@ impl Replica {
                 self.recorder().pin(id);
             }
             if !self.make_room_for(Use::OwnWrite, bytes) {
-                self.tally.refused_writes += 1;
+                self.tally.refusals.note_write();
                 return Err(Refusal::Full);
             }
         }

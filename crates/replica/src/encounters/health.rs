@@ -12,8 +12,8 @@ use crate::member::Outbox;
 
 const OWN_VERSION: &str = env!("CARGO_PKG_VERSION");
 const DISK_STEP_PERCENT: u64 = 5;
-/// A hub looks at itself at most this often, which also bounds how often a wavering alarm makes a report.
-const LOOK_EVERY: Minutes = 10;
+/// Only a device whose drive takes no writes says this.
+const READ_ONLY_PERCENT: u8 = 100;
 
 /// What a hub's health is read from.
 #[derive(Clone, Copy)]
@@ -49,38 +49,55 @@ impl Health {
     pub fn alarms(self, role: Role) -> Vec<Alarm> {
         self.describe(role).alarms
     }
+
+    /// Whether it has an alarm other than its release, which is one only for a reader that runs another.
+    pub fn is_failing(self, role: Role) -> bool {
+        self.alarms(role).iter().any(|&alarm| alarm != Alarm::Version)
+    }
+
+    pub fn is_read_only(self) -> bool {
+        self.disk_percent == READ_ONLY_PERCENT
+    }
 }
 
 /// Takes this device's own health.
 #[derive(Default)]
 pub(super) struct Checkup {
-    last_look: Option<Minutes>,
-    /// The count of refusals since this start, and when it was first seen to be so high.
+    /// The count of refusals since the process started, and when it was first seen to be so high.
     refusals: (u64, Minutes),
-    /// Those that came before the last whole day with none.
-    past_refusals: u64,
+}
+
+/// A handheld declines other camps' data as a matter of course.
+fn count_refusals(tally: &Tally, role: Role) -> u64 {
+    tally.refusals.writes() + if role == Role::Shelter { tally.refusals.carries() } else { 0 }
 }
 
 impl Checkup {
-    pub fn is_due(&self, now: Minutes) -> bool {
-        self.last_look.is_none_or(|last| now.saturating_sub(last) >= LOOK_EVERY)
+    /// Whether there has been a refusal since the last look, and no recent one before that.
+    pub fn has_begun_to_refuse(&self, tally: &Tally, role: Role) -> bool {
+        let forgiven = tally.refusals.forgiven();
+        self.refusals.0 <= forgiven && count_refusals(tally, role) > forgiven
+    }
+
+    /// The refusals since the last whole day with none.
+    pub fn recent_refusals(&mut self, tally: &Tally, role: Role, now: Minutes) -> u64 {
+        let refused = count_refusals(tally, role);
+        if refused > self.refusals.0 {
+            self.refusals = (refused, now);
+        } else if now.saturating_sub(self.refusals.1) >= DAY {
+            tally.refusals.forgive(refused);
+        }
+        refused - tally.refusals.forgiven()
     }
 
     pub fn take(&mut self, cx: &Context, role: Role, vitals: Vitals, now: Minutes) -> Health {
         let Vitals { tally, outbox, time, is_read_only } = vitals;
-        self.last_look = Some(now);
-        // A handheld declines other camps' data as a matter of course.
-        let refused = tally.refused_writes + if role == Role::Shelter { tally.refused_carries } else { 0 };
-        if refused > self.refusals.0 {
-            self.refusals = (refused, now);
-        } else if now.saturating_sub(self.refusals.1) >= DAY {
-            self.past_refusals = refused;
-        }
         // A write that damage has stranded is never custodied. The status has those, with what to do.
-        let saved = outbox.writes().filter(|own| own.standing() == Standing::Saved && !outbox.is_unplaced(own.number));
+        let may_be_stranded = |number| outbox.has_salvaged() && outbox.is_unplaced(number);
+        let saved = outbox.writes().filter(|own| own.standing() == Standing::Saved && !may_be_stranded(own.number));
         let overdue = saved.filter(|own| cx.wall.0.saturating_sub(own.at.0) > i64::from(DAY) * 60).count();
         let trouble = Trouble {
-            refused_writes: (refused - self.past_refusals).try_into().unwrap_or(u32::MAX),
+            refused_writes: self.recent_refusals(tally, role, now).try_into().unwrap_or(u32::MAX),
             unsafe_writes: overdue.try_into().unwrap_or(u32::MAX),
             clock_off_h: (time.clock.saturating_sub(time.best) / 3600).try_into().unwrap_or(i32::MAX),
         };
@@ -89,7 +106,11 @@ impl Checkup {
         let version =
             [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
         Health {
-            disk_percent: if is_read_only { 100 } else { (used.min(99) / DISK_STEP_PERCENT * DISK_STEP_PERCENT) as u8 },
+            disk_percent: if is_read_only {
+                READ_ONLY_PERCENT
+            } else {
+                (used.min(99) / DISK_STEP_PERCENT * DISK_STEP_PERCENT) as u8
+            },
             version: version.map(|part| part.parse().expect("each part of a version is a small number")),
             trouble: Some(trouble).filter(|trouble| *trouble != Trouble::default()),
         }

@@ -3,6 +3,9 @@
 //! Each vehicle reports the camps that it has passed, and each hub reports on its camp. Reports spread by gossip within
 //! a district. Only two kinds leave it: those of its publishers, and the trails of vehicles that go between districts.
 //!
+//! A report with an alarm is also pushed, unasked and beyond the allowance, at every contact. That includes a handover,
+//! by which a device with a full drive gives away its data.
+//!
 //! Reports are advice for people, and no decision of a replica rests on them. A device takes an author's own report on
 //! the strength of their link, and any other only with its author's signature. See journal/ferry-planning.md.
 
@@ -15,7 +18,7 @@ mod signed;
 mod tests;
 mod watch;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use floodline_custody::notices::positions;
 use floodline_disk::{Disk, Table};
@@ -24,12 +27,14 @@ use floodline_record::{DeviceId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowance;
-use self::health::{Checkup, Vitals};
+use self::health::{Checkup, Health, Vitals};
 use self::reports::{
     CampState, Content, DAY, DistrictState, Extras, MAX_NAMED, Minutes, Pass, Report, Reports, Versions, is_recent,
 };
 use self::signed::{Signed, SignedReports};
 use self::watch::Watch;
+use crate::camp::discovery::Hearing;
+use crate::client::Tally;
 use crate::context::Context;
 use crate::districts::Districts;
 use crate::link::message::{Bond, Message};
@@ -50,6 +55,8 @@ const STANDING_AFTER: Millis = Millis::minutes(25);
 const LEAST_FOR_OWN: usize = 24;
 /// With no free signature, a report is passed on only to a peer that lacks this many versions: two days of a hub's, or more.
 const FAR_BEHIND: u32 = 16;
+/// The most reports with alarms that are pushed at one contact, at about 90 bytes each.
+const MAX_PUSHED: usize = 8;
 
 /// The device that dialled offers its versions. The other replies with its news and its wants, and then gets those.
 #[derive(Debug, Serialize, Deserialize)]
@@ -70,6 +77,8 @@ pub(crate) struct Surroundings<'a> {
     pub districts: &'a Districts,
     pub secret: &'a SecretKey,
     pub vitals: Vitals<'a>,
+    /// Whether this device reports on its camp: it is a hub, or would be one if its drive took writes.
+    pub speaks_for_camp: bool,
 }
 
 /// Borrows only those parts, so that the caller can change others.
@@ -85,10 +94,19 @@ macro_rules! surroundings {
                 time: $replica.time.estimate(),
                 is_read_only: $replica.is_read_only,
             },
+            speaks_for_camp: match $replica.is_read_only {
+                true => $crate::encounters::would_be_hub(&$replica.me, &$replica.membership, &$replica.hearing),
+                false => $replica.duty == $crate::camp::election::Duty::Hub,
+            },
         }
     };
 }
 pub(crate) use surroundings;
+
+/// For a device that is read-only. A phone is no loss to a camp that has elected another.
+pub(crate) fn would_be_hub(me: &Claims, membership: &Membership, hearing: &Hearing) -> bool {
+    me.role == Role::Shelter || hearing.hubs(membership, me).all(|(_, heard)| heard.beacon.camp != me.camp)
+}
 
 #[derive(Default, Serialize, Deserialize)]
 struct State {
@@ -106,6 +124,8 @@ pub(crate) struct Encounters {
     started: (Millis, Minutes),
     allowance: Allowance,
     checkup: Checkup,
+    /// For each other hub that has an alarm, the version of its report and the peers that it has been pushed to.
+    pushed: BTreeMap<DeviceId, (u32, BTreeSet<DeviceId>)>,
     has_changed: bool,
 }
 
@@ -123,6 +143,7 @@ impl Encounters {
             started,
             allowance: Allowance::default(),
             checkup: Checkup::default(),
+            pushed: BTreeMap::new(),
             has_changed: false,
         }
     }
@@ -146,7 +167,10 @@ impl Encounters {
         let Some(peer) = links.peer(id) else { return };
         let now = self.clock(cx.now);
         self.note_seen(peer, around.membership, now);
-        if !self.gossips_with(peer) {
+        if peer.bond == Bond::Handover && around.vitals.is_read_only {
+            self.report_on_camp(cx, links, around);
+            return self.push_alarms(cx, links, around, id);
+        } else if !self.gossips_with(peer) {
             return;
         }
         self.prepare_for_contact(around);
@@ -155,11 +179,55 @@ impl Encounters {
         } else if let Some(camp) = camp_of_hub(peer, around.membership) {
             self.note_pass(around.secret, camp, now);
         }
+        self.push_alarms(cx, links, around, id);
         self.offer(cx, links, around, id);
+    }
+
+    pub fn has_begun_to_refuse(&self, tally: &Tally) -> bool {
+        self.checkup.has_begun_to_refuse(tally, self.me.role)
+    }
+
+    /// Tells the peers that are linked already of a first refusal, since they may leave before the next review.
+    pub fn raise_alarm(&mut self, cx: &mut Context, links: &mut Links, around: Surroundings) {
+        self.checkup.recent_refusals(around.vitals.tally, self.me.role, self.clock(cx.now));
+        let listens = |peer: &Peer| self.gossips_with(peer) || around.vitals.is_read_only;
+        let peers = links.iter().filter(|(_, link)| link.greeted && link.peer.as_ref().is_some_and(listens));
+        for id in Vec::from_iter(peers.map(|(&id, _)| id)) {
+            self.report_on_camp(cx, links, around);
+            self.push_alarms(cx, links, around, id);
+        }
+    }
+
+    /// Its own alarm goes every time, in case the last link was cut. Another hub's goes to each peer once.
+    fn push_alarms(&mut self, cx: &mut Context, links: &mut Links, around: Surroundings, id: LinkId) {
+        let (Some(peer), Surroundings { membership, districts, .. }) = (links.peer(id), around) else { return };
+        let is_due = |&Signed { author, report: Report { version, ref content }, .. }: &Signed| {
+            let Content::Camp(_, CampState { extras: Extras { health: Some(health), .. }, .. }) = content else {
+                return false;
+            };
+            let was_pushed = self.pushed.get(&author).is_some_and(|it| it.0 == version && it.1.contains(&peer.device));
+            membership.get(author).is_some_and(|hub| health.is_failing(hub.role))
+                && (districts.is_home_of(peer) || is_for_all(content, districts))
+                && (author != peer.device && !was_pushed)
+        };
+        let mut signed = Vec::from_iter(self.signed.select(self.clock(cx.now), is_due));
+        signed.sort_by_key(|it| (it.author != self.me.device, it.report.content.at()));
+        signed.truncate(MAX_PUSHED);
+        for Signed { author, report, .. } in signed.iter().filter(|it| it.author != self.me.device) {
+            let (version, peers) = self.pushed.entry(*author).or_default();
+            if std::mem::replace(version, report.version) != report.version {
+                peers.clear();
+            }
+            peers.insert(peer.device);
+        }
+        if !signed.is_empty() {
+            links.send(cx, id, Message::Encounters(Gossip::News { signed, own: None, wanted: Versions::new() }));
+        }
     }
 
     /// Keeps reports flowing over links that stay open. Call it now and then.
     pub fn review(&mut self, cx: &mut Context, links: &mut Links, around: Surroundings) {
+        self.checkup.recent_refusals(around.vitals.tally, self.me.role, self.clock(cx.now));
         let standing = links.iter().filter(|(_, link)| link.greeted && cx.now - link.opened >= STANDING_AFTER);
         for id in Vec::from_iter(standing.map(|(&id, _)| id)) {
             self.meet(cx, links, around, id);
@@ -175,7 +243,9 @@ impl Encounters {
     }
 
     pub fn take(&mut self, cx: &mut Context, links: &mut Links, around: Surroundings, id: LinkId, gossip: Gossip) {
-        let Some(peer) = links.peer(id).filter(|peer| self.gossips_with(peer)) else { return };
+        let is_pushed = matches!(&gossip, Gossip::News { wanted, .. } if wanted.is_empty());
+        let is_heeded = |peer: &&Peer| self.gossips_with(peer) || (peer.bond == Bond::Handover && is_pushed);
+        let Some(peer) = links.peer(id).filter(is_heeded) else { return };
         let (now, me) = (self.clock(cx.now), self.me.device);
         let (theirs, wanted) = match gossip {
             Gossip::Offer(offered) => {
@@ -285,20 +355,38 @@ impl Encounters {
 
     /// A report is made when one is due, and sooner if the hub's own alarms have changed.
     fn report_on_camp(&mut self, cx: &Context, links: &Links, around: Surroundings) {
-        let (running, now, Surroundings { membership, districts, .. }) = (cx.now, self.clock(cx.now), around);
-        let is_due =
-            self.state.reports.get(self.me.device).is_none_or(|own| now.saturating_sub(own.at()) >= REPORT_EVERY);
-        let may_be_due = is_due || self.checkup.is_due(now);
-        let is_hub = || links.values().any(|link| link.is_far());
-        let Some(camp) = membership.camp_served_by(self.me.device).filter(|_| may_be_due && is_hub()) else { return };
-        let (role, health) = (self.me.role, self.checkup.take(cx, self.me.role, around.vitals, now));
-        let reported = match self.state.reports.get(self.me.device) {
-            Some(Content::Camp(_, state)) => state.extras.health,
-            _ => None,
+        let (now, role, reports) = (self.clock(cx.now), self.me.role, &self.state.reports);
+        let (is_due, reported) = match reports.get(self.me.device) {
+            Some(Content::Camp(at, state)) => (now.saturating_sub(*at) >= REPORT_EVERY, state.extras.health),
+            _ => (true, None),
         };
-        if !is_due && reported.map(|it| it.alarms(role)) == Some(health.alarms(role)) {
+        if !around.speaks_for_camp {
             return;
         }
+        let health = self.checkup.take(cx, role, around.vitals, now);
+        let has_changed = reported.map_or(Vec::new(), |it| it.alarms(role)) != health.alarms(role);
+        let Some(state) = (is_due || has_changed).then(|| self.camp_state(cx, links, around, health)).flatten() else {
+            return;
+        };
+        self.state.reports.record(self.me.device, Content::Camp(now, state));
+        if has_changed || health.is_failing(role) {
+            // A full disk may not have saved the versions that peers have. Numbered by the clock, this report comes after
+            // all of those, and carriers that can spare few bytes take it first, since everybody is far behind on it.
+            self.state.reports.skip_to(self.me.device, now);
+        }
+        self.sign_own(around.secret);
+    }
+
+    /// How this device's camp is at this moment, if the device speaks for it.
+    pub fn look_at_camp(&mut self, cx: &Context, links: &Links, around: Surroundings) -> Option<CampState> {
+        let now = self.clock(cx.now);
+        let health = around.speaks_for_camp.then(|| self.checkup.take(cx, self.me.role, around.vitals, now))?;
+        self.camp_state(cx, links, around, health)
+    }
+
+    fn camp_state(&mut self, cx: &Context, links: &Links, around: Surroundings, health: Health) -> Option<CampState> {
+        let (running, now, Surroundings { membership, districts, .. }) = (cx.now, self.clock(cx.now), around);
+        let (camp, role) = (membership.camp_served_by(self.me.device)?, self.me.role);
         let mut uplinks = BTreeSet::new();
         for (link, peer) in links.values().filter_map(|link| Some((link, link.peer.as_ref()?))) {
             self.note_seen(peer, membership, now);
@@ -309,12 +397,11 @@ impl Encounters {
         let district = districts.own_rank().map(|_| self.sum_up_district(districts, now));
         let others = district.map(|_| self.count_failing_camps(around, camp, now));
         let failing_camps = others.map(|others| others + u32::from(!health.alarms(role).is_empty()));
-        let state = CampState {
+        Some(CampState {
             uplinks: uplinks.into_iter().take(MAX_NAMED).collect(),
             extras: Extras { district, health: Some(health), failing_camps },
             ..self.state.watch.state(camp, now, |device| membership.is_lost(device))
-        };
-        self.record(around.secret, Content::Camp(now, state));
+        })
     }
 
     fn sum_up_district(&self, districts: &Districts, now: Minutes) -> DistrictState {

@@ -11,7 +11,7 @@ use floodline_record::{DeviceId, Timestamp};
 
 use super::Encounters;
 use super::positions::Positions;
-use super::reports::{CampState, Content, DistrictState, Minutes, is_recent};
+use super::reports::{CampState, Content, DistrictState, Minutes, is_recent, precedence};
 use crate::Millis;
 use crate::custody::Holders;
 use crate::custody::holdings::BodyRange;
@@ -28,6 +28,8 @@ pub(crate) struct Sources<'a> {
     pub gossip: &'a GossipState,
     pub log: &'a Log,
     pub news: Vec<CampNews>,
+    /// How this device's camp is now, if the device speaks for it.
+    pub own: Option<CampState>,
     pub wall: Timestamp,
 }
 
@@ -53,7 +55,12 @@ impl Encounters {
 
     fn camps(&self, sources: &Sources, now: Minutes) -> Vec<CampOverview> {
         let &Sources { membership, districts, gossip, log, .. } = sources;
-        let (positions, reports) = (Positions::of_all(gossip, membership), self.state.reports.by_camp());
+        let (positions, mut reports) = (Positions::of_all(gossip, membership), self.state.reports.by_camp());
+        if let Some(own @ (me, _, state)) = sources.own.as_ref().map(|state| (self.me.device, now, state))
+            && reports.get(&state.camp).is_none_or(|&other| other.0 == me || precedence(other) <= precedence(own))
+        {
+            reports.insert(state.camp, own);
+        }
         let news: BTreeMap<_, _> = sources.news.iter().map(|news| (&news.camp, news.age_s)).collect();
         let unconfirmed = Positions::unconfirmed(gossip, membership, sources.wall);
         let coordinates = |position: floodline_fleet::Position| {

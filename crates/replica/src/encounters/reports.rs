@@ -28,7 +28,7 @@ const ROUNDING: Minutes = 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Report {
-    /// It grows by one with each pass of a vehicle, and with each report of a hub.
+    /// It grows by one with each pass of a vehicle, and by at least one with each report of a hub.
     pub version: u32,
     pub content: Content,
 }
@@ -135,6 +135,14 @@ impl Content {
     }
 }
 
+pub(super) type CampReport<'a> = (DeviceId, Minutes, &'a CampState);
+
+/// The later report speaks for a camp. But a device that is read-only has had to hand over to another hub, and for a day
+/// that hub's good health does not hide it.
+pub(super) fn precedence((_, at, state): CampReport) -> Minutes {
+    at.saturating_add(if state.extras.health.is_some_and(Health::is_read_only) { DAY } else { 0 })
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Reports(BTreeMap<DeviceId, Report>);
 
@@ -151,12 +159,12 @@ impl Reports {
         self.0.get(&author)
     }
 
-    /// The latest report on each camp, with its hub and its time. A camp may have had several hubs.
-    pub fn by_camp(&self) -> BTreeMap<CampId, (DeviceId, Minutes, &CampState)> {
+    /// The report that speaks for each camp, with its hub and its time. A camp may have had several hubs.
+    pub fn by_camp(&self) -> BTreeMap<CampId, CampReport<'_>> {
         let mut latest = BTreeMap::new();
         for (hub, content) in self.iter() {
             if let &Content::Camp(at, ref state) = content
-                && latest.get(&state.camp).is_none_or(|&(_, other, _)| other < at)
+                && latest.get(&state.camp).is_none_or(|&other| precedence(other) < precedence((hub, at, state)))
             {
                 latest.insert(state.camp, (hub, at, state));
             }
@@ -172,6 +180,11 @@ impl Reports {
     pub fn record(&mut self, me: DeviceId, content: Content) {
         let version = self.0.get(&me).map_or(1, |own| own.version.saturating_add(1));
         self.insert(me, Report { version, content });
+    }
+
+    /// Numbers this device's present report no lower than `least`.
+    pub fn skip_to(&mut self, me: DeviceId, least: u32) {
+        self.0.entry(me).and_modify(|own| own.version = own.version.max(least));
     }
 
     /// A peer has this version of this device's report. If that is from a lost disk, the present one is numbered after it.

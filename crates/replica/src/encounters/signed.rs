@@ -80,6 +80,14 @@ impl SignedReports {
         shortened.collect()
     }
 
+    /// The recent reports that pass a test, ready to send.
+    pub fn select(&self, now: Minutes, test: impl Fn(&Signed) -> bool) -> impl Iterator<Item = Signed> {
+        self.recent(now).filter(move |it| test(it)).cloned().map(move |mut signed| {
+            signed.report.content.flip(now);
+            signed
+        })
+    }
+
     /// Takes a report as it was sent. Returns the whole of it, if it is news and its author has signed it.
     pub fn take(&mut self, membership: &Membership, sent: Signed, now: Minutes) -> Option<Report> {
         let Signed { author, mut report, signature } = sent;

@@ -246,3 +246,58 @@ fn writes_that_have_been_on_one_disk_for_a_day_a_wrong_clock_and_another_release
     assert_eq!((health.clock_off_h, &health.alarms), (-48, &vec![Alarm::Clock]));
     assert_eq!(health.judged(true, "9.0.0").alarms, [Alarm::Clock, Alarm::Version]);
 }
+
+fn refuse_a_write(bed: &mut Testbed, shelter: usize) {
+    bed.shrink_disk(shelter, 4 << 20, 2);
+    let fields = serde_json::from_value(json!({"name": "Ana Ruiz"})).unwrap();
+    let write = Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None });
+    assert_eq!(bed.try_to_ask(shelter, write), Err(Refusal::Full));
+}
+
+#[test]
+fn a_shelter_shows_its_own_alarms_at_once_though_no_vehicle_has_come() {
+    let mut bed = valley();
+    assert_eq!(health_of(&mut bed, 1, 1).alarms, []);
+    refuse_a_write(&mut bed, 1);
+    assert_eq!(health_of(&mut bed, 1, 1).alarms, [Alarm::RefusedWrites, Alarm::Disk]);
+}
+
+#[test]
+fn the_very_next_contact_carries_an_alarm_though_no_device_has_any_allowance_left() {
+    let mut bed = valley();
+    [1, 0].into_iter().for_each(|camp| bed.meet(3, camp));
+    refuse_a_write(&mut bed, 1);
+    bed.devices.iter_mut().for_each(|device| device.encounters.allowance.spend(1 << 20));
+    [1, 0].into_iter().for_each(|camp| bed.meet(3, camp));
+    assert_eq!(health_of(&mut bed, 1, 0).alarms, [Alarm::RefusedWrites, Alarm::Disk]);
+}
+
+#[test]
+fn a_vehicle_that_is_in_range_at_the_first_refusal_leaves_with_the_alarm() {
+    let mut bed = valley();
+    let contact = bed.connect(3, 1);
+    bed.run(contact, Millis::seconds(10), |_| false);
+    refuse_a_write(&mut bed, 1);
+    bed.run(contact, Millis::seconds(1), |_| false);
+    bed.cut(contact);
+    bed.meet(3, 0);
+    assert!(health_of(&mut bed, 1, 0).alarms.contains(&Alarm::RefusedWrites));
+}
+
+#[test]
+fn a_handover_carries_the_alarm_of_a_read_only_shelter_whose_last_reports_were_never_saved() {
+    let mut bed = Testbed::new(&[Shelter, Truck]);
+    bed.meet(1, 0);
+    let saved = bed.devices[0].cx.disk.get(Table::State, ROW).unwrap();
+    for _ in 0..2 {
+        bed.skip(Millis::hours(4));
+        bed.meet(1, 0);
+    }
+    Encounters::save(&mut *bed.devices[0].cx.disk, &saved);
+    bed.restart(0, true);
+    bed.gather();
+    bed.wait(Millis::minutes(1));
+    for device in [0, 1] {
+        assert_eq!(health_of(&mut bed, 0, device).alarms, [Alarm::Disk], "at device {device}");
+    }
+}

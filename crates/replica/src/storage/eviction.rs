@@ -172,7 +172,7 @@ impl Replica {
     }
 
     pub(crate) fn refuse_carry(&mut self) {
-        self.tally.refused_carries += 1;
+        self.tally.refusals.note_carries(1);
         self.set_room(Room::Full);
         self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::minutes(1));
     }

@@ -714,7 +714,7 @@ impl Replica {
 
     fn refuse_load(&mut self, id: LinkId, offer: Offer) {
         let is_pressing = offer.urgency < Urgency::Spare || offer.urgency.is_answer();
-        self.tally.refused_carries += u64::from(is_pressing);
+        self.tally.refusals.note_carries(is_pressing.into());
         // A hub between two routes gets room for this once the vehicle has taken what was waiting for it.
         let may_swap = offer.urgency == Urgency::Spread
             && self.exchanges[&id].bond == Bond::Far

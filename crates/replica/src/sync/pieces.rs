@@ -228,7 +228,7 @@ impl Replica {
                     && !self.transit.put_segment(&mut self.cx, (span, &incoming.bytes), source, &elsewhere, room)
                 {
                     self.exchanges.entry(id).and_modify(|exchange| exchange.has_refused_to_relay = true);
-                    self.tally.refused_carries += 1;
+                    self.tally.refusals.note_carries(1);
                     self.send(id, SyncMessage::StopRelaying);
                 }
                 !self.exchanges[&id].has_refused_to_relay

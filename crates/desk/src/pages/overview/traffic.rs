@@ -10,6 +10,8 @@ use crate::words::term;
 
 /// No vehicle or hub is called silent sooner than this.
 const LEAST_SILENCE_S: u64 = 24 * 3600;
+/// Nor later than this, however many others are silent too. News takes up to three days to cross a district.
+const MOST_SILENCE_S: u64 = 4 * 24 * 3600;
 
 pub fn tables(overview: &Overview) -> Vec<Table> {
     let mut tables =
@@ -105,7 +107,7 @@ fn silent(overview: &Overview) -> Table {
     // Reports are as slow as any other news, so silence is judged against how old they usually are.
     silent.sort_unstable();
     let usual = silent.get(silent.len().saturating_sub(1) / 2).map_or(0, |&(age, ..)| age);
-    silent.retain(|&(age, ..)| age >= LEAST_SILENCE_S + 2 * usual);
+    silent.retain(|&(age, ..)| age >= (LEAST_SILENCE_S + 2 * usual).min(MOST_SILENCE_S));
     for (camp, report) in reports() {
         silent.extend(report.silent_devices.iter().map(|device| (device.last_seen_s_ago, &device.name, camp)));
     }
