@@ -98,6 +98,10 @@ fn a_crowd_that_returns_has_no_position_asked_about_again() {
 fn unconfirmed_positions_cost_one_question_each_and_one_reading_of_the_log_however_many_phones_have_them() {
     for members in [4, 20] {
         let mut camp = Camp::new(members);
+        // That brings every cache up to date, so the hub has no other reason to read its log afterwards.
+        camp.return_in_turn();
+        camp.bed.devices.iter().for_each(|phone| phone.log.close_segments());
+        camp.take_work();
         camp.forget_confirmations();
         assert_eq!(camp.unconfirmed(), WRITES);
         camp.return_in_turn();
