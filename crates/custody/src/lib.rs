@@ -145,7 +145,7 @@ impl<'a> Holders<'a> {
         self.devices.first().is_some_and(|device| device.role > Role::Handheld)
     }
 
-    fn has_shelter(&self) -> bool {
+    pub fn has_shelter(&self) -> bool {
         self.devices.first().is_some_and(|device| device.role == Role::Shelter)
     }
 

@@ -9,6 +9,7 @@ use floodline_record::UpdateId;
 
 use super::Hub;
 use crate::LinkId;
+use crate::custody::COPIES;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::gossip::state::GossipState;
 use crate::log::{Log, Segment};
@@ -28,7 +29,8 @@ impl Hub {
         self.members.values().flat_map(|member| &member.refused).any(|&id| log.writers().may_have(id))
     }
 
-    /// Takes out the refused writes that have reached their shelters, each with its member and its position.
+    /// Takes out the refused writes whose receipts could earn them a mark, each with its member and its position. The
+    /// writer's own copy may be the third. Any other write must stay without a position, so that drives go on taking it.
     pub(crate) fn take_refused_and_spread(
         &mut self,
         gossip: &GossipState,
@@ -40,7 +42,8 @@ impl Hub {
             let (refused, mut found) = (member.refused.iter().copied().collect(), BTreeSet::new());
             for (id, lane, position) in positions_of(&refused) {
                 let holders = gossip.holders_of(membership, BodyRange { lane, span: position.into() });
-                if holders.is_spread() && found.insert(id) {
+                let may_be_custodied = holders.count() >= COPIES - 1 && holders.has_shelter() && !holders.is_stalled();
+                if (may_be_custodied || holders.is_spread()) && found.insert(id) {
                     spread.push((link, id, lane, position));
                 }
             }
