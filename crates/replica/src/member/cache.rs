@@ -220,6 +220,12 @@ impl Cache {
         self.held_with(|pinning| !pinning.follows())
     }
 
+    /// The records that those kept for good are about, and of which there is no copy here.
+    pub fn missing_subjects(&self, disk: &dyn Disk) -> BTreeSet<RecordId> {
+        let subjects = self.records().filter(|&id| self.keeps(id)).filter_map(|id| self.get(disk, id)?.subject());
+        subjects.filter(|subject| !self.kept.contains_key(subject)).collect()
+    }
+
     pub fn subscription(&self) -> Subscribe {
         Subscribe {
             vector: self.cut.vector.clone(),

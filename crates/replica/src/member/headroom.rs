@@ -63,6 +63,23 @@ mod tests {
     use crate::testbed::{Testbed, noise};
 
     #[test]
+    fn other_devices_rosters_leave_a_phone_the_room_for_its_own_writes() {
+        const PHONE: usize = 3;
+        let mut bed = Testbed::new(&[floodline_fleet::Role::Shelter, Handheld, Handheld, Handheld]);
+        bed.devices[PHONE].cx.disk = Box::new(MemoryDisk::new(1_000_000));
+        bed.restart(PHONE, false);
+        let guests = |tent: usize| (0..55).map(move |n| (format!("bed {n}"), noise(tent * 100 + n, 40))).collect();
+        let rosters = Vec::from_iter((0..250).map(|tent| bed.create(0, guests(tent))));
+        bed.gather();
+        bed.wait(crate::Millis::minutes(1));
+        // These edits come to under a sixteenth of its disk. Each would panic if it were refused.
+        for roster in rosters {
+            assert!(bed.read(PHONE, roster).is_some());
+            bed.edit(PHONE, roster, serde_json::json!({"set": {"bed 55": "Ana Ruiz"}}));
+        }
+    }
+
+    #[test]
     fn a_record_grows_only_while_there_is_room_to_rewrite_it() {
         let (mut bed, capacity) = (Testbed::new(&[Handheld]), 650_000);
         bed.devices[0].cx.disk = Box::new(MemoryDisk::new(capacity));

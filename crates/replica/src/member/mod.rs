@@ -95,6 +95,10 @@ impl Replica {
             if hub != LOCAL && !self.is_read_only && self.cache.with_leases().next().is_some() {
                 crate::leaving::word_from_peers::set_awaits_refresh(&mut *self.cx.disk, true);
             }
+            // The last hub may have been looking for these, but it knew of the need only while the link lasted.
+            for subject in self.cache.missing_subjects(&*self.cx.disk) {
+                self.send(hub, ToHub::Watch(subject));
+            }
             remerge::ask_for_mended_copies(&mut self.cx, &self.cache, &mut self.links);
         }
         self.subscribed = true;
@@ -289,6 +293,7 @@ impl Replica {
     /// Takes in the copies that came with an answer, the most wanted first. They are exact as of the cache's cut.
     pub(crate) fn borrow(&mut self, answer: u64, copies: Vec<(RecordId, &Record)>) {
         let (mut declined, mut changed, mut share) = (Vec::new(), false, leases::firm_bytes(&*self.cx.disk));
+        let mut set_aside = 0;
         // A record that was edited blind comes last. Its copy is kept for good, and may not be shown without its subject.
         let is_blind = |id| self.cache.pinning(id).is_some_and(|pinning| !pinning.follows());
         let (blind, others): (Vec<_>, Vec<_>) = copies.iter().copied().partition(|&(id, _)| is_blind(id));
@@ -303,8 +308,12 @@ impl Replica {
             let growth = Cache::growth(&*self.cx.disk, id, record);
             // A page of large records is not worth letting anything else go.
             let is_modest = growth <= share || copies.len() <= 2;
-            let kept_for_good = pinning.map_or(0, |_| self.cache.others_part(record, growth));
-            let needed = growth + self.cache.room_for_own_writes(&*self.cx.disk, kept_for_good);
+            // A lease counts too. An edit would make it permanent, and could not then be refused for that.
+            let of_others = self.cache.others_part(record, growth);
+            if set_aside == 0 {
+                set_aside = self.cache.room_for_own_writes(&*self.cx.disk, of_others);
+            }
+            let needed = growth + if of_others > 0 { set_aside } else { 0 };
             if self.subscribed && self.make_room_for(if is_modest { Use::Refresh } else { Use::Spare }, needed) {
                 self.cache.replace(
                     &mut *self.cx.disk,
