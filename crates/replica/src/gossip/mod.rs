@@ -146,7 +146,9 @@ impl Replica {
             verdict => verdict?,
         };
         if let Some(exchange) = self.exchanges.get_mut(&from) {
-            exchange.has_new_asks |= exchange.bond == Bond::Thin && topic == Topic::Asks;
+            if topic == Topic::Asks {
+                exchange.note_new_ask();
+            }
         }
         if topic.is_an_undone_confirmation(&self.membership) {
             return Ok(());

@@ -146,6 +146,23 @@ fn a_search_finds_what_has_come_down_and_is_waiting_for_a_seal() {
     assert!(finds(&mut bed, SOUTH, "Grace Achebe", record));
 }
 
+fn has_text(bed: &Testbed, device: usize, record: RecordId) -> bool {
+    let device = &bed.devices[device];
+    device.body_store.has_body(&*device.cx.disk, record) || device.answers.has_body(record)
+}
+
+#[test]
+fn a_text_that_was_declined_while_its_segment_waited_for_a_seal_is_offered_again_on_the_same_link() {
+    let mut bed = two_busy_shelters_of_a_large_fleet();
+    let record = bed.create(NORTH, json!({"name": "Grace Achebe", "text": noise(1, 900)}));
+    bed.devices[NORTH].seal_all();
+    bed.wait(Millis::seconds(20));
+    assert!(has_text(&bed, BASE, record) && !bed.devices[SOUTH].log.heads().has(record));
+    bed.devices[SOUTH].seal_all();
+    bed.wait(Millis::seconds(20));
+    assert!(has_text(&bed, SOUTH, record));
+}
+
 #[test]
 fn a_hint_whose_hub_has_gone_offline_shows_nothing_and_holds_up_one_search() {
     let mut bed = two_busy_shelters_of_a_large_fleet();

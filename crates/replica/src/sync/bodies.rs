@@ -32,7 +32,7 @@ use crate::membership::Membership;
 use crate::storage::eviction::{Use, would_evict};
 use crate::storage::rows::{encode, fingerprint};
 use crate::timers::Timer;
-use crate::version::Span;
+use crate::version::{Span, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
 /// Bounds one message of offers, and so what a peer can make this device look up at once.
@@ -91,6 +91,8 @@ pub(super) struct Loading {
     has_backlog: bool,
     /// The loads that were declined only because another peer was sending them.
     left_to_others: BTreeSet<Load>,
+    /// The bundles that were declined before the log had their summaries, and how many positions it had at the last look.
+    came_early: (BTreeSet<BodyRange>, u64),
     /// When those that were put off were last invited again.
     invited: Option<Millis>,
     expected: BTreeMap<Load, Offer>,
@@ -190,6 +192,13 @@ impl Loading {
         (self.stale, self.queue) = (true, OfferQueue::default());
     }
 
+    /// The peer has a new ask. It may be for an answer that the peer declined, or only carried for another and has dropped.
+    pub fn offer_answers_again(&mut self) {
+        let unanswered = self.unanswered.iter().flatten();
+        let pending = BTreeSet::from_iter(self.wanted.iter().map(|(it, _)| it).chain(unanswered).map(|it| it.load));
+        self.offered.retain(|load| !matches!(load, Load::Body(_) | Load::Report(..)) || pending.contains(load));
+    }
+
     pub fn weigh_again(&mut self) {
         self.queue = OfferQueue::default();
     }
@@ -201,6 +210,15 @@ impl Loading {
     /// The peer is to offer again what it has offered, once nothing else is on its way.
     pub fn put_off(&mut self) {
         self.has_put_off = true;
+    }
+
+    /// Takes out the bundles that came early, and whose summaries the log has now.
+    fn take_arrived(&mut self, log: &VersionVector) -> Vec<BodyRange> {
+        let (bundles, looked_at) = &mut self.came_early;
+        if bundles.is_empty() || std::mem::replace(looked_at, log.total()) == *looked_at {
+            return Vec::new();
+        }
+        bundles.extract_if(.., |bundle| log.has(bundle.span)).collect()
     }
 
     pub fn stop_expecting(&mut self, load: Load) {
@@ -572,6 +590,13 @@ impl Replica {
                     self.peer_copies.note(self.cx.now, peer.device, offer.load);
                     had.push(index as u16);
                 }
+                if let Load::Bundle(body_range) = offer.load
+                    && !self.log.vector().has(body_range.span)
+                    && let Some(Exchange { loading, .. }) = self.exchanges.get_mut(&id)
+                    && loading.came_early.0.len() < MAX_EXPECTED
+                {
+                    loading.came_early.0.insert(body_range);
+                }
                 continue;
             }
             if must_defer && offer.urgency > Urgency::Asked {
@@ -695,6 +720,10 @@ impl Replica {
 
     pub(super) fn invite_put_off(&mut self, id: LinkId) {
         self.review_left_to_others(id);
+        let arrived = self.exchanges.get_mut(&id).map(|it| it.loading.take_arrived(self.log.vector()));
+        if arrived.into_iter().flatten().any(|body_range| self.lacks(Load::Bundle(body_range))) {
+            self.exchanges.entry(id).and_modify(|exchange| exchange.loading.put_off());
+        }
         let loading = &self.exchanges[&id].loading;
         if loading.is_deferred
             && (!loading.expected.is_empty() || self.exchanges.must_defer(self.cx.now, &self.links, self.me.role, id))

@@ -216,6 +216,14 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
+    /// The peer has sent an ask, so it may want now what it has been offered before.
+    pub fn note_new_ask(&mut self) {
+        self.has_new_asks |= self.bond == Bond::Thin;
+        if self.peer_drained {
+            self.loading.offer_answers_again();
+        }
+    }
+
     /// Whether the link stays up while camps write. Vehicles carry the same segments, so it must not make them tiny.
     pub fn is_paced(&self) -> bool {
         self.bond == Bond::Thin || self.is_via_headquarters
