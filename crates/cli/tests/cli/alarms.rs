@@ -37,8 +37,18 @@ fn a_shelter_that_has_refused_writes_raises_an_alarm_at_another() {
     assert!(page.contains("data-alarm=\"North\"") && !page.contains("data-alarm=\"South\""));
 
     let metrics = get(&prometheus, "/metrics");
+    assert!(metrics.contains("\nfloodline_camp_has_reported{camp=\"North\"} 1\n"));
     let words = RULES.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
     for metric in words.filter(|word| word.starts_with("floodline_")) {
         assert!(metrics.contains(&format!("# TYPE {metric} ")), "a rule uses {metric}, which no device gives");
     }
+}
+
+#[test]
+fn a_camp_that_has_never_reported_has_a_series() {
+    let mut site = Site::with(&["north,shelter,North,", "south,shelter,South,"]);
+    site.serve("south");
+    let metrics = client(&site, "south", "metrics").call(Call { method: "GET", path: "/metrics".into(), body: vec![] });
+    let metrics = String::from_utf8(metrics.unwrap()).unwrap();
+    assert!(metrics.contains("\nfloodline_camp_has_reported{camp=\"North\"} 0\n"), "{metrics}");
 }

@@ -194,6 +194,19 @@ fn a_device_whose_drive_is_full_hands_its_writes_on() {
 
 #[cfg(target_os = "linux")]
 #[test]
+fn writes_that_a_full_drive_refused_are_still_counted_once_it_has_room() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    let pid = serve_limited(&mut site, "desk", "unlimited");
+    site.run("desk", "sighting 'Ana Ruiz'");
+    limit_files(&pid, 12_288);
+    (0..2).for_each(|_| site.refuses("desk", "sighting 'Bo Chen'", "the disk is full"));
+    limit_files(&pid, rlimit::INFINITY);
+    until("the shelter takes writes", || site.json("desk", "status")["duty"] != "read_only");
+    assert_eq!(site.json("desk", "status")["refused_writes"], 2);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
 fn a_shelter_on_a_full_drive_tells_a_volunteer_so_and_keeps_the_code_good() {
     let mut site = Site::with(&["desk,shelter,North"]);
     site.tune(&["desk", "ana"], radio());
