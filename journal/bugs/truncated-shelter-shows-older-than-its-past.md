@@ -17,3 +17,4 @@ This is [the past that no peer in range remembers](past-that-no-peer-in-range-re
 **Test.** The open story `truncated-shelter-shows-older-than-its-past` is expected to fail. `truncated-phone-writes-without-its-past`, which is cut down from world 1177, was mended by [the rule for a device's own lost writes](write-overtakes-its-writers-lost-write.md).
 World 895 passes since the gap was closed, and the sweep of 2,000 worlds no longer waives a clause in it.
 Later changes made 1177 pass and 1228 fail. World 1228 shrinks to a truncated shelter and a wiped phone, and has not been traced further. Changes of timing have since made it pass, with no fix, and the sweep no longer excuses it.
+It failed again when writers began to store confirmed positions, and was then traced. The shelter does withhold its records, until the lab tells it to carry on among the closing requests. The checker ignored that `carry-on`, and demanded an update that no disk had. It now gives up just those updates, and still demands any that survive.

@@ -1,11 +1,11 @@
 //! The thread that owns the replica.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use floodline_api::{Request, Session};
 use floodline_disk::{Disk, DiskError, Table};
-use floodline_replica::{Action, Options, Replica, Ticket};
+use floodline_replica::{Action, Options, Refusals, Replica, Ticket};
 use floodline_store::{IntactRows, OpenError, OpenFiles, Store};
 use tokio::sync::{broadcast, mpsc};
 
@@ -30,6 +30,9 @@ const SERVING_PER_TRY: u32 = 10;
 /// A failure is persistent once it has come this many times, over at least this long, with no longer break than that.
 const PERSISTENT: (u32, Duration, Duration) = (5, Duration::from_secs(600), Duration::from_secs(3600));
 
+/// More than the writes that clients try again at one time.
+const MAX_REFUSED_KEYS: usize = 256;
+
 pub struct Device {
     pub folder: StoreFolder,
     pub options: Options,
@@ -47,6 +50,8 @@ pub struct Device {
     pub revocation: Option<RevocationWatch>,
     /// The files of the store that was last open, until they are known to be in the folder.
     pub open_files: Option<OpenFiles>,
+    /// The retry keys of the last writes that were refused for a full drive, the latest first.
+    pub refused_keys: VecDeque<String>,
     pub is_stopping: bool,
 }
 
@@ -70,6 +75,16 @@ struct Client {
     call: Option<u64>,
     /// The request, if it only reads, and so can be made again.
     read: Option<(Request, Option<Session>)>,
+    /// The retry key, if it is a write that has one.
+    key: Option<String>,
+}
+
+fn retry_key(request: &Request) -> Option<String> {
+    match request {
+        Request::Create(create) => create.key.clone(),
+        Request::Edit(_, edit) => edit.key.clone(),
+        _ => None,
+    }
 }
 
 /// The clients that one replica has yet to answer.
@@ -95,7 +110,8 @@ pub(crate) fn only_reads(request: &Request) -> bool {
 impl Clients {
     fn ask(&mut self, replica: &mut Replica, request: Request, session: Option<Session>, client: Client) {
         let read = only_reads(&request).then(|| (request.clone(), session.clone()));
-        self.requests.insert(replica.request(request, session.as_ref()), Client { read, ..client });
+        let key = retry_key(&request);
+        self.requests.insert(replica.request(request, session.as_ref()), Client { read, key, ..client });
     }
 }
 
@@ -324,10 +340,10 @@ impl Device {
                 Some(Errand::Request(request, session, answer, call))
                     if only_reads(&request) || (*request == Request::CarryOn && replica.waits_after_repair()) =>
                 {
-                    clients.ask(replica, *request, session, Client { answer, call, read: None });
+                    clients.ask(replica, *request, session, Client { answer, call, read: None, key: None });
                 }
                 Some(Errand::Background(request, session, answer)) => {
-                    clients.ask(replica, *request, session, Client { answer, call: None, read: None });
+                    clients.ask(replica, *request, session, Client { answer, call: None, read: None, key: None });
                 }
                 Some(Errand::Work(work)) => match unsaved.refuse_during(|| work(Ok(replica))) {
                     (tell, refused) if refused.is_empty() => clients.work.extend(tell),
@@ -355,9 +371,9 @@ impl Device {
         let _ = self.events.send(Event::News);
         let put_off = clients.turns.take(true).into_iter().chain(clients.background.take_all());
         let put_off = put_off.map(|(request, (session, client))| Client { read: Some((request, session)), ..client });
-        for Client { answer, call, read } in clients.requests.into_values().chain(put_off) {
+        for Client { answer, call, read, key } in clients.requests.into_values().chain(put_off) {
             if read.is_none() {
-                self.note_refused_write(failure);
+                self.note_refused_write(key, failure);
             }
             match read.filter(|_| matches!(failure, DiskError::Full | DiskError::Damaged(_))) {
                 Some((request, session)) => {
@@ -386,7 +402,7 @@ impl Device {
             match errand {
                 Errand::Request(request, session, answer, call) => {
                     calls_due = calls_due.saturating_sub(call.iter().len());
-                    let client = Client { answer, call, read: None };
+                    let client = Client { answer, call, read: None, key: None };
                     match self.surroundings.has_own_clock() {
                         true => clients.turns.push(*request, (session, client)),
                         // The lab decides what each turn has.
@@ -394,7 +410,9 @@ impl Device {
                     }
                 }
                 Errand::Background(request, session, answer) => {
-                    clients.background.push((*request, (session, Client { answer, call: None, read: None })));
+                    clients
+                        .background
+                        .push((*request, (session, Client { answer, call: None, read: None, key: None })));
                 }
                 Errand::TurnedAway(call) => {
                     calls_due = calls_due.saturating_sub(1);
@@ -466,15 +484,21 @@ impl Device {
         }
     }
 
-    /// The replica never sees such a write, or is dropped along with it.
-    fn note_refused_write(&self, failure: &DiskError) {
+    /// The replica never sees such a write, or is dropped along with it. Clients try again, and that is the same write.
+    fn note_refused_write(&mut self, key: Option<String>, failure: &DiskError) {
         let is_for_lack_of_room = *failure == DiskError::Full || self.unrepaired.is_some();
-        self.options.refusals.iter().filter(|_| is_for_lack_of_room).for_each(|refusals| refusals.note_write());
+        if is_for_lack_of_room && key.as_ref().is_none_or(|key| !self.refused_keys.contains(key)) {
+            self.options.refusals.iter().for_each(Refusals::note_write);
+            self.refused_keys.truncate(MAX_REFUSED_KEYS - 1);
+            key.into_iter().for_each(|key| self.refused_keys.push_front(key));
+        }
     }
 
     fn refuse(&mut self, errand: Errand, failure: &DiskError) {
-        if matches!(&errand, Errand::Request(request, ..) if !only_reads(request)) {
-            self.note_refused_write(failure);
+        if let Errand::Request(request, ..) = &errand
+            && !only_reads(request)
+        {
+            self.note_refused_write(retry_key(request), failure);
         }
         match errand {
             Errand::Request(_, _, answer, _) | Errand::Background(_, _, answer) => {

@@ -224,6 +224,7 @@ impl Setup {
             unrepaired,
             revocation,
             open_files: None,
+            refused_keys: Default::default(),
             is_stopping: false,
         };
         let thread = std::thread::Builder::new().name("replica".into()).spawn(move || device.run(store));

@@ -296,7 +296,12 @@ impl<'h> Judge<'h> {
         let is_in_past = self.pasts.of(device);
         let last = self.sights.last(device, view.record);
         let mut owed = [(Clause::OwnWrites, None), (Clause::NeverBackward, None), (Clause::Dependencies, None)];
-        let is_remembered = |slot: usize| self.repairs.remembered_by(device).contains(&record.writes[slot]);
+        // A `carry-on` among the closing requests leaves the memory in force, but for the updates that no disk has.
+        let is_given_up =
+            |number| self.standing(device).was_told_to_carry_on && self.copies.summary_holders(number).next().is_none();
+        let is_remembered = |slot: usize| {
+            self.repairs.remembered_by(device).contains(&record.writes[slot]) && !is_given_up(record.writes[slot])
+        };
         for (slot, author) in
             record.authors.iter().enumerate().filter(|&(slot, it)| is_in_past(*it) || is_remembered(slot))
         {

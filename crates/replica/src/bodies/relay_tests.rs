@@ -58,6 +58,23 @@ fn answers_take_only_their_share_and_make_way_for_another_asker() {
 }
 
 #[test]
+fn an_answer_that_a_relay_has_carried_and_dropped_is_offered_again_on_the_same_link_when_it_is_asked_for() {
+    let (mut bed, texts) = road(true);
+    ask(&mut bed, ABSENT, &[]);
+    bed.stay_linked(RELAY, HOLDER);
+    let load = crate::link::message::Load::Body(texts[0]);
+    for asker in [FAMILY, ABSENT] {
+        let (asker, asks) = (&bed.devices[asker], Asks { bodies: [texts[0]].into(), ..Asks::default() });
+        let notice = Notice::sign(&asker.enrolment.secret, (Topic::Asks, asker.me.device), 2, &asks);
+        bed.devices[RELAY].take_notice(LOCAL, notice.into()).unwrap();
+        bed.wait(Millis::seconds(20));
+        assert_eq!(carried(&bed, &texts), texts[..1]);
+        let relay = &mut bed.devices[RELAY];
+        relay.answers.remove(&mut *relay.cx.disk, crate::testbed::released(&[load]).remove(0));
+    }
+}
+
+#[test]
 fn answers_that_are_not_custodied_stay_and_leave_room_for_others() {
     let (mut bed, texts) = road(false);
     let (many, few) = texts.split_at(57);

@@ -145,10 +145,8 @@ impl Replica {
             Err(Fault::UnknownSigner) => return Ok(()),
             verdict => verdict?,
         };
-        if let Some(exchange) = self.exchanges.get_mut(&from) {
-            if topic == Topic::Asks {
-                exchange.note_new_ask();
-            }
+        if let Some(exchange) = self.exchanges.get_mut(&from).filter(|_| topic == Topic::Asks) {
+            exchange.note_new_ask();
         }
         if topic.is_an_undone_confirmation(&self.membership) {
             return Ok(());
