@@ -69,7 +69,7 @@ mod tests {
         bed.devices[PHONE].cx.disk = Box::new(MemoryDisk::new(1_000_000));
         bed.restart(PHONE, false);
         let guests = |tent: usize| (0..55).map(move |n| (format!("bed {n}"), noise(tent * 100 + n, 40))).collect();
-        let rosters = Vec::from_iter((0..250).map(|tent| bed.create(0, guests(tent))));
+        let rosters = Vec::from_iter((0..400).map(|tent| bed.create(0, guests(tent))));
         bed.gather();
         bed.wait(crate::Millis::minutes(1));
         // These edits come to under a sixteenth of its disk. Each would panic if it were refused.
