@@ -208,6 +208,7 @@ impl Setup {
             mementos: self.state_folder.map(|outside| crate::mementos::Mementos::new(&outside, folder.path(), me)),
             folder: store_folder,
             options: Options {
+                refusals: Some(Default::default()),
                 holds_everything: config.hold_everything,
                 headquarters_budget: config.headquarters_budget.map(|budget| budget.as_u64()),
                 ..self.options
@@ -223,6 +224,7 @@ impl Setup {
             unrepaired,
             revocation,
             open_files: None,
+            refused_keys: Default::default(),
             is_stopping: false,
         };
         let thread = std::thread::Builder::new().name("replica".into()).spawn(move || device.run(store));
