@@ -33,3 +33,6 @@ So a drive's confirmations wait until its other notices have all been tried. For
 
 The judge used to allow destruction once shelters had been *asked* to order and to confirm, whatever they answered. It now takes the answers, and in the simulator it also sees each undo and each witness's notice as they are committed.
 `floodline-lab hostile --crossed-undos` adds erasures whose undo reaches everybody but the confirmer, after which a witness is wiped, rolled back or damaged, or reads both from a drive.
+
+We put the old bugs back, as the planted bugs `witness-part-of-a-drive` and `witness-with-no-ground`. The judge caught the first in 23 of 50 such worlds.
+It caught the second in none of 50 at first, because the confirmer's own phones told it of the undo, and it then refused to confirm. The worlds now switch off its whole camp, and 6 of 50 with two losses catch it.

@@ -6,7 +6,11 @@ Status: open
 
 **Cause.** An update has one digest for all its long values. Nobody could check the other guest's note against the writer's signature once hers was gone, so the text is kept whole until all its guests are erased.
 
-**Fix.** None has been built. These were weighed on paper:
+**What is fixed.** No new write shares a text. An import writes each guest's long values apart, and any other write that would mix them is refused, unless it stands in for an earlier one.
+We chose refusing over splitting the write, because a client is given one update's id, and that update's stage would not speak for the other parts. The test is `no_write_puts_a_guests_long_value_in_one_text_with_anybody_elses`.
+
+**What is left.** Texts that release 0.3.0 or earlier wrote. [An attempt](../attempts/destroy-a-shared-text-once-replaced.md) destroyed such a text once the other guests' values had been written again, and made peers refuse its whole bundle.
+Every device on 0.3.0 takes a tombstone for a forgery unless all the text's guests are erased, so any fix needs a new wire version. These were weighed on paper:
 
 | option | cost |
 | --- | --- |

@@ -39,7 +39,15 @@ impl Command {
                 output.show(&json!({"tokens": listed}), || match all.is_empty() {
                     true => "There is only the token in the file `token`, which has the scope admin.".into(),
                     false => table(all.into_iter().map(|(name, scope)| {
-                        [name, scope.map_or("damaged: revoke it, and make it again", AccessScope::name).into()]
+                        [
+                            name,
+                            scope
+                                .map_or(
+                                    "damaged, or back from a backup: revoke it, and make it again",
+                                    AccessScope::name,
+                                )
+                                .into(),
+                        ]
                     })),
                 })
             }

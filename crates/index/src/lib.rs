@@ -452,6 +452,11 @@ impl Index {
         self.pooled.is_none() && self.links.bears_on_marks(&Mentions::in_update(update))
     }
 
+    /// The same, unless it only lifts marks. A device that has lost such an update hides more people, and not fewer.
+    pub fn may_widen_marks(&self, update: &Update) -> bool {
+        self.bears_on_marks(update) && self.links.bears_on_marks(&Mentions::without_lifts(update))
+    }
+
     /// The entries that this one has ever been linked to, by either of the two.
     pub fn linked_to(&self, disk: &dyn Disk, entry: &EntryId) -> BTreeSet<EntryId> {
         self.links.linked_to(disk, entry)

@@ -65,6 +65,14 @@ impl Mentions {
         })
     }
 
+    /// Those of an update, without the marks that it lifts and the names under which it lifts them.
+    pub fn without_lifts(update: &Update) -> Self {
+        let (mut mentions, set) = (Self::in_update(update), Vec::from_iter(Self::newly_marked(update)));
+        let lifted = Vec::from_iter(mentions.marked.extract_if(.., |entry| !set.contains(entry)));
+        mentions.names.retain(|(entry, _)| !lifted.contains(entry) || update.names().next().is_some());
+        mentions
+    }
+
     pub fn in_record(id: RecordId, record: &Record) -> Self {
         let mut mentions = Self::default();
         mentions.links.extend(record.origin.and_then(|origin| Some((id.into(), origin.about?.record.into()))));

@@ -86,6 +86,11 @@ impl WriterProof {
         update.is_well_formed().then(|| Self::new(membership, &[&update], Proof { before, signature }))
     }
 
+    /// The update that it claims to prove. That is enough for dropping a spare copy of its text.
+    pub fn claimed(&self) -> Option<Update> {
+        unpack(&self.packed).ok()?.into_iter().next()
+    }
+
     /// The update, if its writer signed it.
     pub fn verify(&self, membership: &Membership) -> Option<Update> {
         let updates = unpacked(&membership.checks, &self.packed)?;

@@ -347,7 +347,7 @@ impl Replica {
             partials: Partials::default(),
             memory_relay: MemoryRelay::default(),
             unbundled: Unbundled::default(),
-            batch: Batch::default(),
+            batch: Batch::open(&*disk, &log),
             hints: Default::default(),
             rounds: Default::default(),
             starved_contacts: 0,
@@ -617,8 +617,9 @@ impl Replica {
                 break;
             }
         }
-        let Self { cx, log, body_store, outbox, cache, orphans, .. } = self;
-        self.sweep.advance(erasure::Holders { cx, log, body_store, outbox, cache, orphans });
+        let Self { cx, log, body_store, outbox, cache, orphans, answers, gossip, me, .. } = self;
+        let holders = erasure::Holders { cx, log, body_store, outbox, cache, orphans, answers, gossip, role: me.role };
+        self.sweep.advance(holders);
         self.cx.disk.commit()?;
         self.placed_from_waiting = 0;
         let sendable = self.links.take_sendable();
@@ -832,6 +833,10 @@ impl Replica {
         self.districts.review_scoping_soon(&mut self.cx);
         self.review_floor();
         self.witness.look_again();
+        if !self.membership.erasures.condemned.get().is_empty() {
+            // A text that the sweep left in transit may have been delivered since.
+            self.answers.drop_untraceable(&mut *self.cx.disk, &self.log, &self.gossip, self.me.role);
+        }
         if self.lost_spans.review(&mut self.cx, &self.membership, &self.gossip, &self.log, self.duty, &self.hub) {
             self.retry_parked(true);
         }

@@ -225,7 +225,29 @@ impl Judge<'_> {
         }
     }
 
+    /// Caution must not keep an erasure open for ever. Its orderer can always witness it, unless that has lost a disk.
+    fn check_confirmed_are_final(&self, verdict: &mut Verdict) {
+        let Erasures { taken, lists, told, .. } = &self.erasures;
+        let is_sound = |device| lists.contains_key(&device) && !self.losses.contains(&device);
+        let is_sound = |device| is_sound(device) && self.rulings.iter().all(|ruling| ruling.on != device);
+        for &(record, _, confirmer, erasure) in taken.iter().filter(|it| it.1 == Decision::Confirm) {
+            let orders = self.erasures.decisions(record, Decision::Order).filter(|it| it.1 == Some(erasure));
+            for (orderer, _) in orders.filter(|_| !self.erasures.may_be_undone(record)) {
+                if is_sound(orderer) && is_sound(confirmer) && self.are_connected(orderer, confirmer) {
+                    verdict.expect(Clause::Destroyed, told.get(&(orderer, record)) == Some(&true), || {
+                        vec![self.line(
+                            self.now,
+                            orderer,
+                            format!("never calls the confirmed erasure of {record} final"),
+                        )]
+                    });
+                }
+            }
+        }
+    }
+
     pub(super) fn check_erasures_in_the_end(&self, verdict: &mut Verdict) {
+        self.check_confirmed_are_final(verdict);
         for (&device, list) in &self.erasures.lists {
             for (&other, theirs) in self.erasures.lists.range(..device).filter(|it| self.are_connected(device, *it.0)) {
                 verdict.expect(Clause::Hidden, list == theirs, || {

@@ -48,9 +48,12 @@ pub(super) fn cross_an_undo(world: &mut World, camp: &str) {
         tell!(world, "confirm {confirmer} {person}\ndrive {confirmer}\nunerase {confirmer} {person}");
         return tell!(world, "drive {confirmer} {witness}");
     }
-    // The undo reaches all but the confirmer, which is switched off.
-    let undoer = world.device(|name, _| name.starts_with('s') && name != confirmer).unwrap_or(orderer);
-    tell!(world, "crash {confirmer} 30h\nwait 1m\nunerase {undoer} {person}\nround\nround\nwait 30h");
+    // The undo reaches all but the confirmer's camp, which is switched off.
+    let undoer = world.device(|name, at| name.starts_with('s') && at != its_camp.as_deref()).unwrap_or(orderer);
+    for (device, _) in world.devices.clone().iter().filter(|(_, at)| *at == its_camp) {
+        tell!(world, "crash {device} 30h");
+    }
+    tell!(world, "wait 1m\nunerase {undoer} {person}\nround\nround\nwait 30h");
     tell!(world, "confirm {confirmer} {person}");
     if world.losses_left > 0 {
         world.losses_left -= 1;

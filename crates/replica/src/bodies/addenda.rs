@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{DistrictId, Role, SecretKey, Signature};
-use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, UpdateId, deflate, inflate};
+use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
 use super::push::Parts;
@@ -68,11 +68,11 @@ struct Addendum {
 
 type Texts = Vec<(UpdateId, serde_bytes::ByteBuf)>;
 
-/// The ids of the texts in a stored addendum.
-pub(crate) fn texts_in(row: &[u8]) -> Vec<UpdateId> {
+/// The ids of the texts in a stored addendum, each with the update that its proof claims.
+pub(crate) fn texts_in(row: &[u8]) -> impl Iterator<Item = (UpdateId, Option<Update>)> + use<> {
     let addendum = decode(row).and_then(|(_, row): (Millis, serde_bytes::ByteBuf)| decode::<Addendum>(&row));
     let texts = addendum.and_then(|it| decode::<Texts>(&inflate(&it.packed, MAX_UNPACKED_BYTES).ok()?));
-    texts.into_iter().flatten().map(|(id, _)| id).collect()
+    texts.into_iter().flatten().map(|(id, sent)| (id, decode::<SentBody>(&sent).and_then(|it| it.claimed_update())))
 }
 
 fn signed_bytes(address: Address, packed: &[u8]) -> Vec<u8> {

@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_custody::arrivals::Arrivals;
 use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
 use floodline_record::{Body, Digest, UpdateId, deflate_quickly};
 use serde::{Deserialize, Serialize};
 
 use super::answers::OUTLASTS_NEWS_FOR;
+use super::answers::is_asked_for;
 use super::custody_proof::{self, CustodyProof};
 use super::report::Report;
 use super::sent_body::SentBody;
@@ -16,6 +18,7 @@ use super::{BodyReader, BodyStore, FetchRequests};
 use crate::Millis;
 use crate::context::Context;
 use crate::custody::release::{Grounds, Release, permit};
+use crate::gossip::state::GossipState;
 use crate::inventory::SharedKey;
 use crate::link::message::Load;
 use crate::log::indexed::IndexedLog;
@@ -264,6 +267,25 @@ impl Answers {
             if passage.is_some() {
                 disk.delete(Table::Answers, &SharedKey::Passage(load).bytes());
             }
+        }
+    }
+
+    /// Drops the texts whose records this device can no longer tell, since any of them may be an erased person's. It could
+    /// not show them either. One that somebody asks for is in transit, and stays until it has been delivered.
+    pub fn drop_untraceable(&mut self, disk: &mut dyn Disk, log: &IndexedLog, gossip: &GossipState, role: Role) {
+        let is_spare = |&load: &Load| !is_asked_for(gossip, load) && permit(load, Grounds::Cached(role)).is_some();
+        let bodies =
+            self.loads().filter(is_spare).filter_map(|it| if let Load::Body(id) = it { Some(id) } else { None });
+        let mut untraced = BTreeSet::from_iter(bodies);
+        untraced.retain(|&id| self.body(disk, id).is_none_or(|sent| sent.claimed_update().is_none()));
+        log.visit_originals(disk, untraced.clone(), |_, update| _ = untraced.remove(&update.id));
+        if !untraced.is_empty() {
+            log.index().each_after(disk, None, usize::MAX, |_, record| {
+                record.bodies().keys().for_each(|id| _ = untraced.remove(id));
+            });
+        }
+        for release in untraced.into_iter().filter_map(|id| permit(Load::Body(id), Grounds::Cached(role))) {
+            self.remove(disk, release);
         }
     }
 

@@ -46,4 +46,4 @@ pub(crate) use self::peer_copies::PeerCopies;
 pub(crate) use self::reader::BodyReader;
 pub(crate) use self::relay_share::RelayShare;
 pub(crate) use self::routing::{is_due_somewhere, is_surplus};
-pub(crate) use self::sent_body::unchecked_body;
+pub(crate) use self::sent_body::{claimed_update, unchecked_body};

@@ -81,6 +81,10 @@ impl SentBody {
         Self { proof: Trailing(proof), ..self }
     }
 
+    pub fn claimed_update(&self) -> Option<Update> {
+        self.proof.0.as_ref()?.claimed()
+    }
+
     /// For one that has been verified before.
     pub fn into_body(self) -> Body {
         self.body
@@ -113,6 +117,11 @@ impl SentBody {
         };
         (self.body.digest(id) == digest).then_some(self.body)
     }
+}
+
+/// The update whose text a packed `SentBody` claims to be, if it has a proof.
+pub(crate) fn claimed_update(bytes: &[u8]) -> Option<Update> {
+    SentBody::unpack(bytes)?.claimed_update()
 }
 
 /// The body in a packed `SentBody`, for an audit, which checks it by its own means.

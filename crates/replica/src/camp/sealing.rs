@@ -56,6 +56,9 @@ impl Replica {
         }
         // Another camp's kiosk gives a person's place until their mark arrives.
         let is_urgent = self.log.index().bears_on_marks(&entry.write.update);
+        if is_urgent {
+            self.batch.note_mark();
+        }
         let far = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far && !exchange.is_paced());
         let far = far.filter_map(|(id, _)| self.links.get(id));
         // Writes that were made before the contact have been held up already, and tend to come in numbers.
@@ -66,8 +69,7 @@ impl Replica {
             self.cx.timers.set(Timer::Seal, self.last_seal + if is_urgent { URGENT_SEAL } else { pause });
         }
         if let Some(interval) = self.exchanges.paced_seal_interval(&self.membership) {
-            let due = if is_urgent { self.cx.now } else { self.batch.next_seal(interval) };
-            self.cx.timers.set(Timer::Seal, due.max(self.last_seal + RESEAL.0));
+            self.cx.timers.set(Timer::Seal, self.batch.next_seal(interval).max(self.last_seal + RESEAL.0));
         }
         Ok(())
     }

@@ -120,6 +120,7 @@ impl Replica {
         {
             return Ok(earlier);
         }
+        crate::erasure::check_one_owner(&draft)?;
         let (id, chain) = self.next_write();
         let rests_on = match target {
             Target::Edit(record) => Some(record),

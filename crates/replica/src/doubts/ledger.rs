@@ -15,7 +15,7 @@ const KEY: &[u8] = b"marks ledger";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
-    /// Each writer's last update that changed whom a mark covers.
+    /// Each writer's last update that may have made a mark cover more people.
     updates: HighWaterMarks,
     /// The device has had no other such update.
     is_complete: bool,

@@ -162,14 +162,14 @@ pub(crate) fn note_drive_ended(disk: &mut dyn Disk, whole: Option<&[BoxId]>) {
     }
 }
 
-/// The log has all that a `peer`'s has, and all that a repair set aside. It `is_rolled_back` if it still lacks
+/// The log has all that a `peer`'s has, or with none a whole drive, and all that a repair set aside. It `is_rolled_back` if it still lacks
 /// something that the device had shown.
 pub(crate) fn note_caught_up(
     disk: &mut dyn Disk,
     log: &Log,
     membership: &Membership,
     me: DeviceId,
-    peer: DeviceId,
+    peer: Option<DeviceId>,
     is_rolled_back: bool,
 ) {
     if !lacks_what_is_remembered(disk, log) {
@@ -182,7 +182,7 @@ pub(crate) fn note_caught_up(
         }
     }
     let mut witnesses: BTreeSet<DeviceId> = disk.load(Table::State, WITNESSES).unwrap_or_default();
-    if witnesses.insert(peer) {
+    if peer.is_some_and(|peer| witnesses.insert(peer)) {
         disk.save(Table::State, WITNESSES, &witnesses);
     }
     let has_met_all = others(membership, me).all(|it| witnesses.contains(&it));

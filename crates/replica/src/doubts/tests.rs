@@ -125,3 +125,42 @@ fn one_call_of_a_truck_that_restores_a_whole_log_ends_the_doubt() {
     in_person(&mut bed, WITNESS);
     assert_eq!(doubt(&mut bed), None, "the kiosk stays shut");
 }
+
+#[test]
+fn a_wiped_shelter_doubts_its_marks_until_it_has_the_news_of_other_districts_that_a_peer_lists() {
+    let (abroad, witness, trunk, local) = (1, 2, 3, 4);
+    let cast = [(Shelter, Some(0)), (Shelter, Some(1)), (Truck, Some(1)), (Truck, None), (Truck, Some(0))];
+    let mut bed = Testbed::divided(&[&cast[..], &[0, 0, 1, 1].map(|district| (Shelter, Some(district)))].concat());
+    let own = bed.create(KIOSK, json!({ "name": "Bo Chen" }));
+    [local, trunk].into_iter().for_each(|truck| bed.meet(truck, KIOSK));
+    let had = bed.devices[KIOSK].log.vector().clone();
+    let ana = bed.create(abroad, json!({ "name": "Ana Ruiz", "withheld": true }));
+    [(witness, abroad), (trunk, abroad), (trunk, KIOSK)].into_iter().for_each(|(truck, town)| bed.meet(truck, town));
+    assert!(bed.devices[KIOSK].log.heads().has(ana));
+
+    bed.wipe(KIOSK);
+    let listed = bed.devices[trunk].log.vector().clone();
+    // The trunk's pass ends once it has said what it has, and has returned the shelter's receipt.
+    let kiosk = &mut bed.devices[KIOSK];
+    kiosk.past.note_far_log(&listed, kiosk.log.vector());
+    kiosk.past.learn_of_past(&mut kiosk.cx, Shelter, &kiosk.log, &had);
+    in_person(&mut bed, local);
+    assert!(bed.devices[KIOSK].log.heads().has(own) && !bed.devices[KIOSK].log.heads().has(ana));
+    assert_eq!(doubt(&mut bed), Some(Doubt::Repaired));
+    in_person(&mut bed, trunk);
+    assert_eq!(doubt(&mut bed), None);
+}
+
+#[test]
+fn another_devices_whole_drive_ends_the_wait_and_the_doubt_after_a_repair_and_an_own_backup_does_not() {
+    let mut bed = Testbed::new(&[Shelter, Truck, Truck]);
+    let backup = bed.fill_drive(KIOSK);
+    mark_somebody(&mut bed, in_person);
+    let drive = bed.fill_drive(WITNESS);
+    bed.repair(KIOSK, |table, _| LOG_AND_STATE.contains(&table));
+    for (drive, source, goes_on) in [(backup, crate::Source::Own, true), (drive, crate::Source::Trusted, false)] {
+        bed.take_drive(KIOSK, &drive, source);
+        bed.wait(Millis::minutes(1));
+        assert_eq!((bed.devices[KIOSK].waits_after_repair(), doubt(&mut bed).is_some()), (goes_on, goes_on));
+    }
+}

@@ -3,15 +3,18 @@
 use floodline_api::{Create, EntryId, Kind, Reading, Reply, Request, Search, Stage};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role::{Shelter, Truck};
-use floodline_record::{Body, RecordId, inflate};
+use floodline_record::{Body, Draft, Record, RecordId, Target, UpdateId, deflate, inflate};
 use serde_json::{Value, json};
 
 use super::tests::{EAST, NORTH, PHONE, SOUTH, TRUCK, valley};
-use crate::bodies::{BodyStore, Bundle};
+use crate::bodies::{BodyStore, Bundle, unchecked_body};
+use crate::gossip::state::Topic;
 use crate::inventory::CopyKind;
 use crate::link::fault::Fault;
+use crate::link::message::Load;
+use crate::log::{Handed, Write};
 use crate::member::Outbox;
-use crate::storage::rows::{decode, encode};
+use crate::storage::rows::{Rows, decode, encode};
 use crate::sync::drives::segment_in;
 use crate::testbed::{Testbed, copy_of, noise};
 use crate::{Consignment, Millis, Source};
@@ -283,11 +286,76 @@ fn a_text_that_was_fetched_into_another_district_is_destroyed_and_its_neighbour_
 }
 
 #[test]
+fn a_fetched_note_goes_though_its_summary_has_left_the_log_and_another_persons_stays() {
+    let mut bed = valley();
+    let [ana, bo] = [NAME, "Bo Chen"].map(|name| bed.create(NORTH, json!({"name": name})));
+    let notes = [(ana, TEXT), (bo, "Kept")].map(|(id, it)| bed.edit(NORTH, id, json!({"set": {"notes": text(it, 1)}})));
+    [NORTH, PHONE].into_iter().for_each(|device| bed.meet(TRUCK, device));
+    for note in notes {
+        let row = bed.devices[NORTH].bodies().pack(note.update).unwrap();
+        // A fleet of one district sends a text with no proof, and the proof comes last.
+        let bare = deflate(&encode(&unchecked_body(&row).unwrap()));
+        let phone = &mut bed.devices[PHONE];
+        phone.cx.disk.put(Table::Answers, &encode(&Load::Body(note.update)), &bare);
+    }
+    let phone = &mut bed.devices[PHONE];
+    phone.log.fold_all(&mut phone.cx);
+    let records = [ana, bo].map(|id| (id, phone.log.index().get(&*phone.cx.disk, id).unwrap()));
+    phone.log.clear(&mut *phone.cx.disk);
+    [Table::Segments, Table::Bundles, Table::Manifest].into_iter().for_each(|it| phone.cx.disk.clear(it, &[]));
+    phone.log.adopt_records(&mut phone.cx, records.into(), Millis::hours(1));
+    bed.restart(PHONE, false);
+
+    let id = bed.erase(NORTH, &[ana.into()]);
+    bed.confirm_with_key(NORTH, id, 255).unwrap();
+    let final_notice = Topic::Erasure(id, floodline_membership::erasures::Step::Final);
+    let notice = bed.devices[NORTH].gossip.on(final_notice).next().unwrap().clone();
+    bed.devices[PHONE].take_notice(crate::link::LOCAL, notice).unwrap();
+    bed.wait(Millis::seconds(1));
+    let is_on_phone = |marker| places(&bed, marker).contains(&(PHONE, Table::Answers));
+    assert_eq!([TEXT, "Kept"].map(is_on_phone), [false, true]);
+}
+
+#[test]
+fn no_write_puts_a_guests_long_value_in_one_text_with_anybody_elses() {
+    let mut bed = valley();
+    let roster = bed.create(NORTH, json!({"guest/1": NAME, "guest/2": "Cy Dunn"}));
+    for (other, value, is_refused) in [
+        ("of/2/notes", text("Kept", 2), true),
+        ("guest/2", json!({"name": "Cy Dunn", "notes": text("Kept", 2)}), true),
+        ("notes", text("Kept", 2), true),
+        ("of/2/notes", json!("short"), false),
+        ("of/1/photo", text(TEXT, 2), false),
+    ] {
+        let fields = json!({"of/1/notes": text(TEXT, 1), other: value});
+        let edit = Request::Edit(roster, serde_json::from_value(json!({"set": fields})).unwrap());
+        let fields = serde_json::from_value(fields).unwrap();
+        for request in [edit, Request::Create(Create { kind: Kind::Roster, about: None, fields, key: None })] {
+            assert_eq!(bed.try_to_ask(NORTH, request).is_err(), is_refused, "{other}");
+        }
+    }
+}
+
+/// That release took an edit with several guests' long values.
+fn edit_as_0_3_0(bed: &mut Testbed, record: RecordId, set: Value) {
+    let north = &mut bed.devices[NORTH];
+    let (last, draft) =
+        (north.outbox.write_cursor.last, Draft { set: serde_json::from_value(set).unwrap(), ..Draft::default() });
+    let id = last.map(|last| UpdateId { seq: last.seq + 1, ..last }).unwrap();
+    let (update, body) = draft.into_update(id, north.cx.wall, Target::Edit(record), &Record::default()).unwrap();
+    let write = Write::sign(&north.enrolment.secret, north.outbox.chain, update, body);
+    let (needs, witnesses, seen) = (north.local().frontier().clone(), Vec::new(), Default::default());
+    north.outbox.add(&mut *north.cx.disk, Handed { write, needs, witnesses, seen, after: last }, north.cx.now);
+    north.hand_in();
+    bed.wait(Millis::seconds(1));
+}
+
+#[test]
 #[should_panic(expected = "her text is still stored")]
 fn known_bug_a_text_that_was_written_together_with_another_guests_is_destroyed() {
     let mut bed = valley();
     let roster = bed.create(NORTH, json!({"guest/1": NAME, "guest/2": "Cy Dunn"}));
-    bed.edit(NORTH, roster, json!({"set": {"of/1/notes": text(TEXT, 1), "of/2/notes": text("Kept", 2)}}));
+    edit_as_0_3_0(&mut bed, roster, json!({"of/1/notes": text(TEXT, 1), "of/2/notes": text("Kept", 2)}));
     let id = bed.erase(NORTH, &[EntryId::of_field(roster, "guest/1")]);
     bed.confirm_with_key(NORTH, id, 255).unwrap();
     let Reply::Reading(Reading::Whole(view)) = bed.ask(NORTH, Request::Read(roster)) else { panic!("not whole") };

@@ -6,11 +6,11 @@
 
 use floodline_disk::{Disk, DiskError, Table};
 use floodline_membership::condemned::{Condemned, SharedCondemned};
-use floodline_record::{Body, Record, RecordId, UpdateId};
+use floodline_record::{Body, Record, RecordId, Update, UpdateId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::bodies::{Bundle, addenda};
+use crate::bodies::{Bundle, addenda, claimed_update};
 use crate::custody::copies::SecondCopies;
 use crate::hub::Waiting;
 use crate::inventory::{CopyKind, SharedKey};
@@ -38,6 +38,11 @@ fn entomb(condemned: &Condemned, write: &mut Write) -> bool {
     is_due
 }
 
+/// A text that travels with its writer's proof says whose it is, even to a device that lacks its summary.
+fn takes_sent_text(condemned: &Condemned, id: UpdateId, claimed: Option<Update>) -> bool {
+    condemned.takes_text(id) || claimed.is_some_and(|update| condemned.takes_text_of(&update))
+}
+
 fn remains_of_copy(condemned: &Condemned, kind: CopyKind, key: &[u8], row: &[u8]) -> Option<Remains> {
     let entomb_handed = |handed: &mut Handed| entomb(condemned, &mut handed.write);
     match kind {
@@ -49,7 +54,8 @@ fn remains_of_copy(condemned: &Condemned, kind: CopyKind, key: &[u8], row: &[u8]
             rewritten(row, |bundle: &mut Bundle| bundle.entomb(|id| condemned.takes_text(id)))
         }
         CopyKind::Text => {
-            matches!(decode(key), Some(Load::Body(id)) if condemned.takes_text(id)).then_some(Remains::Nothing)
+            let Some(Load::Body(id)) = decode(key) else { return None };
+            takes_sent_text(condemned, id, claimed_update(row)).then_some(Remains::Nothing)
         }
         // Their writers have signed these summaries, and later writes depend on them.
         CopyKind::Segment | CopyKind::SegmentInTransit => None,
@@ -76,7 +82,7 @@ pub(super) fn remains(condemned: &Condemned, table: Table, key: &[u8], row: &[u8
         }
         Table::Answers => {
             let is_an_addendum = matches!(SharedKey::parse(key)?, SharedKey::Addendum(_));
-            (is_an_addendum && addenda::texts_in(row).into_iter().any(|id| condemned.takes_text(id)))
+            (is_an_addendum && addenda::texts_in(row).any(|(id, update)| takes_sent_text(condemned, id, update)))
                 .then_some(Remains::Nothing)
         }
         // The index strips each update that it takes in.

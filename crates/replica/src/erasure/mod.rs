@@ -6,6 +6,7 @@ mod clerk;
 #[cfg(test)]
 mod destruction_tests;
 mod disk;
+mod owners;
 mod screen;
 mod sweep;
 #[cfg(test)]
@@ -16,6 +17,7 @@ mod witness_tests;
 
 pub(crate) use self::clerk::Clerk;
 pub(crate) use self::disk::ErasingDisk;
+pub(crate) use self::owners::check_one_owner;
 pub(crate) use self::screen::Screen;
 pub(crate) use self::sweep::{Holders, Sweep};
 pub(crate) use self::witness::{Knowledge, Witness};

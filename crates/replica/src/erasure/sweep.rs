@@ -7,13 +7,15 @@
 use std::collections::BTreeSet;
 
 use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
 use floodline_membership::condemned::{Condemned, SharedCondemned};
 use floodline_record::RecordId;
 
 use super::disk::remains;
 use crate::Millis;
-use crate::bodies::BodyStore;
+use crate::bodies::{Answers, BodyStore};
 use crate::context::Context;
+use crate::gossip::state::GossipState;
 use crate::index::SearchAhead;
 use crate::log::indexed::IndexedLog;
 use crate::member::{Cache, Outbox};
@@ -43,6 +45,9 @@ pub(crate) struct Holders<'a> {
     pub outbox: &'a mut Outbox,
     pub cache: &'a mut Cache,
     pub orphans: &'a Orphans,
+    pub answers: &'a mut Answers,
+    pub gossip: &'a GossipState,
+    pub role: Role,
 }
 
 pub(crate) struct Sweep {
@@ -107,8 +112,10 @@ impl Sweep {
     }
 }
 
-fn destroy_copies(Holders { cx, log, body_store, outbox, cache, orphans }: Holders, condemned: &Condemned) {
+fn destroy_copies(parts: Holders, condemned: &Condemned) {
+    let Holders { cx, log, body_store, outbox, cache, orphans, answers, gossip, role } = parts;
     let disk = &mut *cx.disk;
+    answers.drop_untraceable(disk, log, gossip, role);
     // With no log, only a cached roster can tell which of its texts are the erased guest's, and only until it is stripped.
     for id in condemned.records() {
         drop_unneeded_texts(disk, cache, outbox, condemned, id);

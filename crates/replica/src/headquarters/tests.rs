@@ -180,3 +180,19 @@ fn a_headquarters_is_listed_among_the_camps_only_once_somebody_has_written_there
     bed.wait(Millis::seconds(5));
     assert_eq!(camps(&mut bed), ["camp-0", "camp-1", "camp-2"]);
 }
+
+#[test]
+fn a_mark_that_was_made_during_an_outage_leaves_with_the_next_link() {
+    for is_restarted in [false, true] {
+        let mut bed = shelters_and_a_headquarters(40, 3);
+        let ana = bed.create(NORTH, json!({"name": "Ana Ruiz"}));
+        bed.meet(NORTH, BASE);
+        let mark = bed.edit(NORTH, ana, json!({"set": {"withheld": true}})).update;
+        if is_restarted {
+            bed.restart(NORTH, false);
+            bed.wait(Millis::minutes(1));
+        }
+        bed.meet_until(NORTH, BASE, |devices| devices[NORTH].links.values().any(|link| link.greeted));
+        assert!(bed.devices[NORTH].log.loose_position(mark).is_none(), "restarted: {is_restarted}");
+    }
+}

@@ -135,7 +135,7 @@ impl Comparison<'_> {
         let disk = self.device.inventory.disk;
         let rows = disk.keys(Table::Answers, SharedKey::ADDENDA).into_iter();
         let texts = rows.filter_map(|key| disk.get(Table::Answers, &key)).flat_map(|row| addenda::texts_in(&row));
-        texts.filter(|&id| self.lacks_text(id)).map(Item::Text)
+        texts.map(|(id, _)| id).filter(|&id| self.lacks_text(id)).map(Item::Text)
     }
 
     fn lacks_part_of(&self, id: RecordId, record: &Record) -> bool {

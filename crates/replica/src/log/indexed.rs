@@ -177,7 +177,7 @@ impl IndexedLog {
             });
         }
         // An index with no room for more marks is in doubt anyway, and its ledger must not grow either.
-        let marks = Vec::from_iter(updates.iter().filter(|it| self.index.bears_on_marks(it)).map(|it| it.id));
+        let marks = Vec::from_iter(updates.iter().filter(|it| self.index.may_widen_marks(it)).map(|it| it.id));
         if !self.index.lacks_marks() && !marks.is_empty() {
             Ledger::note(&mut *cx.disk, marks);
             doubts::renew_memento(cx);

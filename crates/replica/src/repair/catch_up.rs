@@ -68,7 +68,7 @@ pub(crate) struct CatchUp {
     camp_first_heard: Option<Millis>,
     /// What peers from outside the camp have had beyond this log, in this run. It exists, so a vehicle can bring it.
     elsewhere: VersionVector,
-    /// The shelter has found that it lost a disk, and its camp has yet to say which cores it has had.
+    /// The shelter has found that it lost a disk, and its peers have yet to say which cores it may have had.
     has_lost_disk: bool,
     /// The writes that the device must have made, as its hub remembers them.
     pub heads: HighWaterMarks,
@@ -76,15 +76,16 @@ pub(crate) struct CatchUp {
 
 impl CatchUp {
     pub fn open(disk: &dyn Disk, now: Millis) -> Self {
+        let pledged: VersionVector = disk.load(Table::Retries, PLEDGED).unwrap_or_default();
         Self {
             started: now,
-            pledged: disk.load(Table::Retries, PLEDGED).unwrap_or_default(),
+            has_lost_disk: !pledged.is_empty(),
+            pledged,
             suspected: VersionVector::default(),
             shared: VersionVector::default(),
             behind_since: now,
             camp_first_heard: None,
             elsewhere: VersionVector::default(),
-            has_lost_disk: false,
             heads: HighWaterMarks::default(),
         }
     }
@@ -243,15 +244,19 @@ impl CatchUp {
         }
     }
 
-    /// No receipt names a core. A camp gets other districts' news through its shelter, which is taken to have shown it all.
+    /// No receipt names a core. So the shelter is taken to have shown all the news of other districts that any peer has
+    /// listed, and doubts its marks until it has that again.
     fn await_cores(&mut self, cx: &mut Context, around: Surroundings, camp: &CampLogs) {
         let Surroundings { log, membership, districts } = around;
-        let mut foreign = camp.union.beyond(log.vector());
+        let mut listed = camp.union.clone();
+        listed.merge(&self.elsewhere);
+        let mut foreign = listed.beyond(log.vector());
         foreign.retain(|stream, n| {
             let home = membership.first_district(stream.0.device);
             districts.is_divided() && (home.is_none() || home != districts.own()) && n > self.pledged.get(stream)
         });
         if !foreign.is_empty() {
+            crate::doubts::note_older_disk(&mut *cx.disk, log, &foreign);
             self.note_receipt(&mut *cx.disk, &foreign, log.vector(), cx.now);
         }
         self.has_lost_disk = self.fetchable(camp, cx.now).is_none();

@@ -82,6 +82,20 @@ fn assert_older_copy_doubts_its_marks(is_whole_disk: bool) {
 }
 
 #[test]
+fn an_older_folder_that_lacks_only_the_lifting_of_a_mark_has_no_doubt() {
+    let mut bed = Testbed::new(&[Shelter]);
+    let ana = bed.create(LAPTOP, json!({ "name": "Ana Ruiz", "withheld": true }));
+    let older = crate::testbed::copy_of(&*bed.devices[LAPTOP].cx.disk);
+    bed.edit(LAPTOP, ana, json!({ "set": { "withheld": false, "withheld/as": ["Ana Ruiz"], "by": "Rosa" } }));
+    bed.restart(LAPTOP, false);
+    bed.wait(Millis::minutes(1));
+    bed.devices[LAPTOP].cx.disk = older;
+    bed.restart(LAPTOP, false);
+    bed.wait(Millis::minutes(1));
+    assert_eq!(doubt_about_marks(&mut bed.devices[LAPTOP]), None);
+}
+
+#[test]
 fn the_doubt_of_an_older_disk_outlasts_restarts_and_ends_with_the_mark_or_a_persons_word() {
     for is_overruled in [false, true] {
         let mut bed = Testbed::new(&[Shelter, Shelter, Shelter]);

@@ -42,6 +42,7 @@ pub(crate) use self::recent::RecentChanges;
 pub(crate) use self::unshared::AloneSince;
 use self::unsigned::Unsigned;
 pub(crate) use self::wait::{Awaited, RepairWait, View, awaits_lost_positions, name_lost_offsets};
+pub(crate) use self::withholding::Giver;
 use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::client::History;
 use crate::context::Context;
@@ -426,7 +427,7 @@ impl Replica {
             // A peer may have sent all that it has while these were still on their way back.
             let drained = self.exchanges.iter().filter(|(_, it)| it.peer_drained);
             for id in Vec::from_iter(drained.map(|(&id, _)| id)) {
-                self.settle_past(id);
+                self.settle_past(Giver::Peer(id));
             }
             self.review_orphans();
             if self.orphans.is_empty() {

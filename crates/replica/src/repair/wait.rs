@@ -3,7 +3,7 @@
 //! The new view has only what the damage spared, so any record in it may be older than the device has shown it. A
 //! client's token says so too, but a new session has none. So the device withholds its earlier records until the view
 //! has everything that the intact rows say it had shown. If some of those rows are gone too, it also waits for a
-//! neighbour's whole log. A record that `recent` shows to be unaffected waits less.
+//! neighbour's whole log, or another device's whole drive. A record that `recent` shows to be unaffected waits less.
 //! Only a person can end the wait sooner, and no lapse of time does.
 //!
 //! `journal/waiting-after-a-repair.md` has the reasons, and the simpler rule that failed.
@@ -89,6 +89,8 @@ pub(crate) struct RepairWait {
     held_elsewhere: HeldElsewhere,
     /// What a write of this run has been made to depend on already. The later ones follow that write.
     depended_on: Seen,
+    /// The drive that is being taken in has been filled by another device.
+    has_anothers_freight: bool,
 }
 
 impl RepairWait {
@@ -103,7 +105,17 @@ impl RepairWait {
             gone_edits: GoneEdits::open(disk),
             held_elsewhere: HeldElsewhere::open(disk),
             depended_on: Seen::default(),
+            has_anothers_freight: false,
         }
+    }
+
+    pub fn note_anothers_freight(&mut self) {
+        self.has_anothers_freight = true;
+    }
+
+    /// Whether the drive that has just ended had any.
+    pub fn take_anothers_freight(&mut self) -> bool {
+        std::mem::take(&mut self.has_anothers_freight)
     }
 
     /// Starts a wait, which includes whatever an earlier repair was still waiting for.

@@ -12,11 +12,28 @@ use crate::client::{Loss, NO_REQUEST, Seen, StrandedWrites};
 use crate::districts::Surroundings;
 use crate::gossip::state::GossipState;
 use crate::index::MAX_ABOUT_DEPTH;
-use crate::link::LOCAL;
 use crate::link::message::{Bond, Query, ToHub};
+use crate::link::{LOCAL, Links, Peer};
 use crate::member::{LocalView, Pinning};
 use crate::repair::RepairWait;
 use crate::{LinkId, Replica, doubts};
+
+/// A source that has given all that it has.
+#[derive(Clone, Copy)]
+pub(crate) enum Giver {
+    Peer(LinkId),
+    /// A drive that another device has filled, and that was taken in with nothing left out.
+    Drive,
+}
+
+impl Giver {
+    fn peer(self, links: &Links) -> Option<&Peer> {
+        match self {
+            Self::Peer(id) => links.peer(id),
+            Self::Drive => None,
+        }
+    }
+}
 
 /// Decides what may be shown while a repair is being made good.
 #[derive(Clone, Copy)]
@@ -137,15 +154,15 @@ impl Replica {
     /// The cache has taken a refresh from this link: its hub's, or a passing vehicle's.
     pub(crate) fn note_refreshed_after_repair(&mut self, from: LinkId) {
         if from != LOCAL {
-            self.note_neighbour_after_repair(from, Seen::default());
+            self.note_neighbour_after_repair(Giver::Peer(from), Seen::default());
             if let Some(past) = self.repair_wait.past().cloned() {
                 self.links.tell_hub(&mut self.cx, ToHub::Query(NO_REQUEST, Query::Vouch(past)));
             }
         }
     }
 
-    fn note_neighbour_after_repair(&mut self, neighbour: LinkId, within_reach: Seen) {
-        let is_carrier = self.links.peer(neighbour).is_some_and(|peer| peer.role != Role::Handheld);
+    fn note_neighbour_after_repair(&mut self, giver: Giver, within_reach: Seen) {
+        let is_carrier = giver.peer(&self.links).is_some_and(|peer| peer.role != Role::Handheld);
         let view = View::new(&self.log, &self.cache, self.has_cache());
         self.repair_wait.note_neighbour(&mut *self.cx.disk, within_reach, is_carrier, self.me.device, view);
         self.review_rollback();
@@ -180,29 +197,38 @@ impl Replica {
         }
     }
 
-    /// A peer has sent all that it can. What even a vehicle did not bring may be gone for good.
-    pub(crate) fn settle_past(&mut self, id: LinkId) {
+    /// A peer or a drive has given all that it can. What even a vehicle did not bring may be gone for good.
+    pub(crate) fn settle_past(&mut self, giver: Giver) {
         self.review_past();
-        if self.exchanges.has_caught_up_with(&self.log, id) {
-            if self.repair_wait.past().is_some() {
-                // Segments that were behind a gap may still be on their way back into the log.
-                let within_reach = Seen::everything_in(&self.orphans.reach_from(self.log.vector()));
-                self.note_neighbour_after_repair(id, within_reach);
+        if matches!(giver, Giver::Peer(id) if !self.exchanges.has_caught_up_with(&self.log, id)) {
+            return;
+        }
+        if self.repair_wait.past().is_some() {
+            // Segments that were behind a gap may still be on their way back into the log.
+            let within_reach = Seen::everything_in(&self.orphans.reach_from(self.log.vector()));
+            self.note_neighbour_after_repair(giver, within_reach);
+        }
+        let peer = giver.peer(&self.links);
+        if self.orphans.spans().next().is_none() {
+            let (me, peer, is_behind) = (self.me.device, peer.map(|it| it.device), self.withholding().is_rolled_back());
+            doubts::note_caught_up(&mut *self.cx.disk, &self.log, &self.membership, me, peer, is_behind);
+        }
+        super::restored_writes::forget_lasting(&mut *self.cx.disk, &self.gossip, &self.membership);
+        let is_last_resort = match peer.map(|peer| peer.bond) {
+            Some(Bond::Camp) => false,
+            // A thin link or a drive may be hours behind the camp's keepers.
+            Some(Bond::Thin) | None => {
+                !self.past.awaits_its_camp(&self.log, &CampLogs::of(&self.links, &self.exchanges))
             }
-            if let Some(peer) = self.links.peer(id).filter(|_| self.orphans.spans().next().is_none()) {
-                let (me, is_behind) = (self.me.device, self.withholding().is_rolled_back());
-                doubts::note_caught_up(&mut *self.cx.disk, &self.log, &self.membership, me, peer.device, is_behind);
-            }
-            super::restored_writes::forget_lasting(&mut *self.cx.disk, &self.gossip, &self.membership);
-            let is_last_resort = self.links.peer(id).is_some_and(|peer| match peer.bond {
-                Bond::Camp => false,
-                // It may be hours behind the camp's keepers.
-                Bond::Thin => !self.past.awaits_its_camp(&self.log, &CampLogs::of(&self.links, &self.exchanges)),
-                Bond::Far | Bond::Aside | Bond::Handover => true,
-            });
-            if self.past.awaits_a_vehicle(self.log.vector()) && is_last_resort {
-                self.past.give_up_past(&mut self.cx);
-            }
+            Some(Bond::Far | Bond::Aside | Bond::Handover) => true,
+        };
+        // Only a peer can list the cores that a shelter has lost.
+        let is_waiting = match giver {
+            Giver::Peer(_) => self.past.awaits_a_vehicle(self.log.vector()),
+            Giver::Drive => self.past.is_behind(self.log.vector()),
+        };
+        if is_waiting && is_last_resort {
+            self.past.give_up_past(&mut self.cx);
         }
     }
 

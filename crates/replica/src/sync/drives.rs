@@ -25,7 +25,7 @@ use crate::log::indexed::IndexedLog;
 use crate::log::{Handed, Segment, forks, write_proofs};
 use crate::membership::Membership;
 use crate::membership::rulings::{Ruled, Ruling};
-use crate::repair::{restored_writes, spent};
+use crate::repair::{Giver, restored_writes, spent};
 use crate::storage::eviction::Use;
 use crate::storage::log_holes;
 use crate::storage::rows::{decode, encode, number_in};
@@ -332,6 +332,9 @@ impl Replica {
             return None;
         }
         let (mut unloaded, source) = (Unloaded::default(), consignment.source);
+        if source != Source::Own && !consignment.freight.is_empty() {
+            self.repair_wait.note_anothers_freight();
+        }
         for piece in &consignment.freight {
             let piece = decode::<Piece>(&piece.0);
             if let Some(Piece::Notice(notice)) = &piece {
@@ -435,8 +438,13 @@ impl Replica {
     /// All of a drive has been tried. `whole` has its boxes, unless some of it was left out for any reason.
     pub fn finish_unloading(&mut self, whole: Option<&[BoxId]>) {
         doubts::note_drive_ended(&mut *self.cx.disk, whole);
+        let has_anothers_freight = self.repair_wait.take_anothers_freight();
         if whole.is_some() {
             self.witness.note_whole_drive(&self.exchanges);
+            // The device's own backup may be older than what it has shown.
+            if has_anothers_freight && !self.is_read_only {
+                self.settle_past(Giver::Drive);
+            }
         }
         restored_writes::forget_lasting(&mut *self.cx.disk, &self.gossip, &self.membership);
         // The drive may have brought inquiries, and is the only way back to their askers.

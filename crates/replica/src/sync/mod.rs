@@ -62,6 +62,7 @@ use crate::link::{Links, Shared};
 use crate::log::write_proofs::{Need, Pasts};
 use crate::log::{Base, Deltas, Handed, Log, Opening};
 use crate::member::{Outbox, STUCK_AFTER};
+use crate::repair::Giver;
 use crate::sync::transit::{Elsewhere, Relaying, Transit};
 use crate::thin::neighbours;
 use crate::timers::Timer;
@@ -660,7 +661,7 @@ impl Replica {
                     // The records that it wrote on a lost disk get their room before the bodies that are offered next.
                     self.refresh_members(true);
                 }
-                self.settle_past(id);
+                self.settle_past(Giver::Peer(id));
                 self.witness.note_drained(&self.exchanges);
                 let is_catching_up = (self.exchanges.is_thin(id) || self.waits_after_repair())
                     && !self.exchanges.has_caught_up_with(&self.log, id);
@@ -894,7 +895,7 @@ impl Replica {
             }
             if self.exchanges[&id].is_catching_up && self.exchanges.has_caught_up_with(&self.log, id) {
                 self.exchanges.entry(id).and_modify(|exchange| exchange.is_catching_up = false);
-                self.settle_past(id);
+                self.settle_past(Giver::Peer(id));
             }
             let has_waiting = !self.exchanges[&id].waiting_due.is_empty();
             let more = has_waiting

@@ -5,8 +5,11 @@
 //! once, but enter the log together, when it is sealed anyway. They are only in memory until then, and the sender has not
 //! been told that they are on disk. A segment that bears on a mark of "do not disclose" does not wait.
 
+use floodline_disk::Disk;
+
 use crate::Millis;
 use crate::log::Log;
+use crate::log::indexed::IndexedLog;
 use crate::version::{Span, VersionVector};
 
 /// A shelter that has been quiet may seal this many times in a row, so that an occasional sighting leaves at once.
@@ -42,9 +45,24 @@ pub(crate) struct Batch {
     bytes: usize,
     /// When the seals so far will have been paid for, at one for each interval.
     seals_paid_at: Millis,
+    /// The log has a loose entry that bears on a mark, which no pace may hold back.
+    is_urgent: bool,
 }
 
 impl Batch {
+    pub fn open(disk: &dyn Disk, log: &IndexedLog) -> Self {
+        let mut is_urgent = false;
+        for span in log.loose_spans() {
+            log.visit(disk, span, |_, update| is_urgent |= log.index().bears_on_marks(update));
+        }
+        Self { is_urgent, ..Self::default() }
+    }
+
+    /// The log has gained a loose entry that bears on a mark.
+    pub fn note_mark(&mut self) {
+        self.is_urgent = true;
+    }
+
     /// Returns whether the segment is new, and follows from the log and the batch.
     pub fn add(&mut self, log: &Log, span: Span, needs: &VersionVector, bytes: &[u8]) -> bool {
         let mut known = log.vector().clone();
@@ -65,7 +83,7 @@ impl Batch {
     }
 
     pub fn take(&mut self) -> Vec<Vec<u8>> {
-        (self.ends, self.bytes) = Default::default();
+        (self.ends, self.bytes, self.is_urgent) = Default::default();
         self.segments.drain(..).map(|it| it.bytes).collect()
     }
 
@@ -75,6 +93,6 @@ impl Batch {
 
     /// The earliest time for the next seal.
     pub fn next_seal(&self, pace: SealPace) -> Millis {
-        if self.bytes > MAX_BYTES { Millis(0) } else { self.seals_paid_at - pace.credit }
+        if self.is_urgent || self.bytes > MAX_BYTES { Millis(0) } else { self.seals_paid_at - pace.credit }
     }
 }
