@@ -217,6 +217,14 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
+    /// The peer has sent an ask, so it may want now what it has been offered before.
+    pub fn note_new_ask(&mut self) {
+        self.has_new_asks |= self.bond == Bond::Thin;
+        if self.peer_drained {
+            self.loading.offer_answers_again();
+        }
+    }
+
     /// Whether the link stays up while camps write. Vehicles carry the same segments, so it must not make them tiny.
     pub fn is_paced(&self) -> bool {
         self.bond == Bond::Thin || self.is_via_headquarters
@@ -778,13 +786,9 @@ impl Replica {
                 let (budget, peer) = (self.budget(), self.links.peer(id).ok_or(Fault::OutOfTurn)?);
                 compared.take(&mut self.cx, budget, &self.membership, &self.log, peer)?
             }
-            SyncMessage::Attest(positions) => {
-                if let Some(it) = placed::Attestation::of(&*self.cx.disk, &self.enrolment, &self.log, positions)? {
-                    self.send(id, SyncMessage::Attestation(it));
-                }
-            }
+            SyncMessage::Attest(positions) => self.questions.take(id, positions)?,
             SyncMessage::Attestation(it) if it.witness == self.me.device => return Err(Fault::Forged),
-            SyncMessage::Attestation(it) => self.hub.doubts().take_attestation(&self.membership, it)?,
+            SyncMessage::Attestation(it) => self.hub.doubts().take_answer(&self.cx, &self.membership, id, it)?,
             SyncMessage::Piece(piece) => self.take_piece(id, piece)?,
             SyncMessage::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
             SyncMessage::Unasked(offer) if exchange.bond == Bond::Far => exchange.loading.expect_unasked(offer)?,
