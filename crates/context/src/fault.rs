@@ -23,6 +23,8 @@ pub enum Fault {
     UnknownSigner,
     #[error("it sent a segment that has a write before something that it depends on")]
     Disordered,
+    #[error("it sent a write that release 0.3.0 signed with a repeated note: upgrade the device that made the write")]
+    RepeatedNote,
     #[error("it sent something out of turn")]
     OutOfTurn,
     #[error("it is not keeping up, or is asking for too much")]
@@ -33,7 +35,7 @@ impl Fault {
     /// Whether an honest peer may have passed the item on. Dropping that peer would mend nothing: it would send the
     /// same item at every contact, and nothing else would ever cross.
     pub fn spoils_only_the_item(self) -> bool {
-        matches!(self, Self::UnknownSigner | Self::Disordered)
+        matches!(self, Self::UnknownSigner | Self::Disordered | Self::RepeatedNote)
     }
 }
 

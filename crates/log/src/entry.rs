@@ -9,10 +9,11 @@ use floodline_context::trailing::Trailing;
 use floodline_context::version::{Position, VersionVector};
 use floodline_fleet::{PublicKey, SecretKey, Signature};
 use floodline_membership::Membership;
-use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Update, UpdateId};
+use floodline_record::{Body, DeviceId, Update, UpdateId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::signed_past::{ShownChain, SignedPast, WriterSignature};
+use super::well_formed::{WellFormed, check_body, check_summary};
 use crate::seen::Seen;
 
 const WRITE: &str = "write";
@@ -104,6 +105,10 @@ impl StreamProof {
         Self { before, signature: secret.sign(PLACE, &encode(&(last, head))) }
     }
 
+    pub(super) fn is_on_positions(&self, key: PublicKey, last: Position, head: Chain) -> bool {
+        key.verifies(PLACE, &encode(&(last, head)), &self.signature)
+    }
+
     pub fn verify_positions(&self, membership: &Membership, last: Position, head: Chain) -> Result<(), Fault> {
         self.verify_positions_by(last.stream.0.device, membership, last, head)
     }
@@ -128,7 +133,7 @@ pub struct Write {
 }
 
 impl Write {
-    /// With no past, as earlier releases signed.
+    /// With no past and no checks, as an earlier release or a modified program would sign. Only tests call it.
     pub fn sign(secret: &SecretKey, before: PreviousHash, update: Update, body: Option<Body>) -> Self {
         Self { proof: Proof::of_writes(secret, before, (update.id, before.written(&update)), None), update, body }
     }
@@ -151,21 +156,15 @@ impl Write {
     }
 
     pub fn verify(&self, membership: &Membership) -> Result<(), Fault> {
-        let fits = self.body.as_ref().is_none_or(|body| body.bytes() + body.0.len() <= 2 * MAX_WRITE_BYTES);
-        if !fits {
-            return Err(Fault::Garbled);
-        }
         self.verify_summary(membership)?;
-        let is_erased = self.body.as_ref().is_some_and(Body::is_tombstone)
-            && membership.erasures.condemned.get().takes_text_of(&self.update);
-        if is_erased || self.update.matches(self.body.as_ref()) { Ok(()) } else { Err(Fault::Forged) }
+        check_body(&self.update, self.body.as_ref(), membership)
     }
 
     pub fn verify_summary(&self, membership: &Membership) -> Result<(), Fault> {
-        if !self.update.is_well_formed() || self.proof.past().is_some_and(|past| past.of_one_write().is_none()) {
+        if self.proof.past().is_some_and(|past| past.of_one_write().is_none()) {
             return Err(Fault::Garbled);
         }
-        crate::verifying::check_right_to_settle(membership, &self.update)?;
+        check_summary(&self.update, membership)?;
         self.proof.verify_writes(membership, self.update.id, self.head())
     }
 }
@@ -198,9 +197,10 @@ impl Handed {
     pub fn sign(
         secret: &SecretKey,
         (after, before, shown): (Option<UpdateId>, PreviousHash, &ShownChain),
-        (update, body): (Update, Option<Body>),
+        write: WellFormed,
         (needs, witnesses, seen): (VersionVector, Vec<DeviceId>, Seen),
     ) -> Self {
+        let (update, body) = write.into_parts();
         let shown = if before.is_start() { &ShownChain::following(after) } else { shown };
         let past = SignedPast::new(shown, needs.clone(), seen.clone());
         let proof = Proof::of_writes(secret, before, (update.id, before.written(&update)), Some(past));

@@ -18,12 +18,14 @@ mod lane;
 mod opening;
 mod outlines;
 mod past;
+mod resigning;
 pub mod seen;
 mod segment;
 mod signed_past;
 mod since;
 mod sums;
 mod verifying;
+mod well_formed;
 mod writer_proof;
 mod writers;
 
@@ -59,11 +61,13 @@ pub use self::form::Form;
 pub use self::lane::Lane;
 pub use self::opening::{Opened, Opening};
 use self::outlines::Outlines;
+pub use self::resigning::resign_own_streams;
 pub use self::segment::{Runs, Sealed, Segment};
 pub use self::signed_past::ShownChain;
 pub use self::signed_past::{SignedPast, WriterSignature};
 pub use self::since::Sought;
 use self::since::Touched;
+pub use self::well_formed::WellFormed;
 pub use self::writer_proof::WriterProof;
 use self::writers::Writers;
 

@@ -8,12 +8,13 @@ use floodline_context::version::{Position, VersionVector};
 use floodline_context::workers::{Job, Workers};
 use floodline_fleet::Role;
 use floodline_membership::Membership;
-use floodline_record::{Update, UpdateId, unpack};
+use floodline_record::{Update, UpdateId, unpack, unpack_unchecked};
 
 use super::cores::without_digest;
 use super::entry::Chain;
 use super::form::Form;
 use super::segment::{Runs, Sealed, Segment, past_of};
+use super::well_formed::fault_in;
 
 /// Each is two or three milliseconds' work.
 const HASHES_A_STEP: usize = 1024;
@@ -41,6 +42,10 @@ pub enum Verification {
 pub fn check_right_to_settle(membership: &Membership, update: &Update) -> Result<(), Fault> {
     let writer = update.settles().and_then(|_| membership.get(update.id.writer.device));
     if writer.is_some_and(|it| it.role != Role::Shelter) { Err(Fault::Forged) } else { Ok(()) }
+}
+
+fn unpacked(packed: &[u8]) -> Result<Vec<Update>, Fault> {
+    unpack(packed).map_err(|_| unpack_unchecked(packed).map_or(Fault::Garbled, |updates| fault_in(&updates)))
 }
 
 impl Segment {
@@ -102,7 +107,7 @@ impl Verifying {
             Some(updates) => Job::Done(Self::of_updates(updates, sealed)),
             None => {
                 let count = sealed.span.last.saturating_sub(sealed.span.first);
-                workers.start(count, move || Self::of_updates(unpack(&sealed.packed)?, sealed))
+                workers.start(count, move || Self::of_updates(unpacked(&sealed.packed)?, sealed))
             }
         }
     }

@@ -104,7 +104,7 @@ impl StoreFolder {
 
     fn rebuild(&self, disk: &mut dyn Disk, damage: &Damage) {
         DeskRows(disk).note_repair(damage);
-        floodline_replica::salvage(disk, &self.enrolment.certificate.claims, damage);
+        floodline_replica::salvage(disk, &self.enrolment, damage);
     }
 
     fn tables(&self) -> Vec<Table> {

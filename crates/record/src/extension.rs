@@ -32,7 +32,18 @@ impl Extension {
 
 impl Update {
     pub fn extensions(&self) -> impl Iterator<Item = Extension> {
-        self.changes.iter().filter_map(|change| Extension::in_field(&change.field))
+        self.named_as_extensions().filter(|&(_, is_a_note)| !is_a_note).map(|(extension, _)| extension)
+    }
+
+    /// The extensions that release 0.3.0 took it to have, and that it has not. That release would name its note on a
+    /// client's field `~19/crates` just as an extension is named, so no extension may be named after a field beside it.
+    pub fn false_extensions(&self) -> impl Iterator<Item = Extension> {
+        self.named_as_extensions().filter(|&(_, is_a_note)| is_a_note).map(|(extension, _)| extension)
+    }
+
+    fn named_as_extensions(&self) -> impl Iterator<Item = (Extension, bool)> {
+        let is_a_note = |name: &str| name.strip_suffix(DEVICE_NOTE).is_some_and(|field| self.rewrites(field));
+        self.changes.iter().filter_map(move |it| Some((Extension::in_field(&it.field)?, is_a_note(&it.field))))
     }
 }
 

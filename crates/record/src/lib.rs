@@ -10,6 +10,7 @@ mod columns;
 mod compact;
 mod compression;
 mod departed;
+mod device_note;
 mod draft;
 mod excerpt;
 mod extension;
@@ -34,6 +35,7 @@ pub use again::{
 pub use coder::{Coder, Costs, Digests, pack_adaptive};
 pub use compression::{deflate, deflate_quickly, inflate};
 pub use departed::{departed_guest, departed_notes};
+pub use device_note::{DEVICE_NOTE, NoteName, is_device_note};
 pub use draft::{BadWrite, Draft, HEADLINE_FIELDS, MAX_AMOUNT, SHORT_OBJECT_CHARS};
 pub use excerpt::Excerpt;
 pub use extension::Extension;
@@ -41,12 +43,12 @@ pub use fields::Fields;
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
 pub use json::{Inexact, check_exact};
 pub use merge::{Field, Origin, Record, Slot, Value, Version, cancelled_note};
-pub use pack::{MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, pack, unpack};
+pub use pack::{MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, pack, unpack, unpack_unchecked};
 pub use residue::Residue;
 pub use rival::Rival;
 pub use spared::Spared;
 pub use twins::is_note;
 pub use update::{
-    ALIAS, About, Action, Body, Change, DEVICE_NOTE, Digest, GUEST, Json, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS,
-    MAX_WRITE_BYTES, Target, Update, is_device_note,
+    ALIAS, About, Action, Body, Change, Digest, GUEST, Json, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, MAX_WRITE_BYTES,
+    Target, Update,
 };

@@ -197,6 +197,11 @@ pub fn unpack(packed: &[u8]) -> Result<Vec<Update>, Malformed> {
 }
 
 pub(crate) fn unpack_columns(packed: &[u8]) -> Result<Vec<Update>, Malformed> {
+    unpack_unchecked(packed).ok().filter(|updates| updates.iter().all(Update::is_well_formed)).ok_or(Malformed)
+}
+
+/// The inverse of [`pack`] alone. It is safe on any bytes, but the updates need not be well formed.
+pub fn unpack_unchecked(packed: &[u8]) -> Result<Vec<Update>, Malformed> {
     let mut unpacker = Unpacker {
         input: ColumnReader::new(packed)?,
         writers: Vec::new(),
@@ -245,7 +250,7 @@ impl Unpacker {
         let body = if has_body { Some(Digest(self.input.bytes(DIGEST)?)) } else { None };
         let update = Update { id, at: Timestamp(self.last_time), target, changes, replaces, body };
         self.weight += update.weight();
-        if update.is_well_formed() && self.weight <= MAX_PACKED_WEIGHT { Ok(update) } else { Err(Malformed) }
+        if self.weight <= MAX_PACKED_WEIGHT { Ok(update) } else { Err(Malformed) }
     }
 
     fn writer(&mut self, column: usize) -> Result<Writer, Malformed> {

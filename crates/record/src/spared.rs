@@ -12,7 +12,7 @@ use crate::{Update, UpdateId};
 pub type Spared = BTreeMap<String, BTreeSet<UpdateId>>;
 
 /// It ends in [`crate::DEVICE_NOTE`].
-const NOTE: &str = "~spared/~device";
+pub(crate) const NOTE: &str = "~spared/~device";
 
 impl Update {
     /// Those of `replaces` that it leaves in some field. A note that does not decode spares nothing.
@@ -57,7 +57,7 @@ impl Update {
         spared.values_mut().for_each(|ids| ids.retain(|id| self.replaces.contains(id)));
         spared.retain(|_, ids| !ids.is_empty());
         if !spared.is_empty() {
-            self.add_device_notes(vec![(NOTE.into(), serde_json::json!(spared))], body);
+            self.add_device_notes(vec![(crate::NoteName::of_spared(), serde_json::json!(spared))], body);
             if self.spared() != spared {
                 // The write is too large for the note. A dispute can be settled, but an erased value cannot be read.
                 self.replaces.retain(|id| !all.contains(id));

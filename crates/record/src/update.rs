@@ -20,12 +20,6 @@ pub const MAX_FIELD_NAME_BYTES: usize = 96;
 pub(crate) const MAX_REPLACED: usize = 4096;
 /// A roster has a field for each guest, whose name starts with this.
 pub const GUEST: &str = "guest/";
-/// Ends the name of a field that the writer's device has added to an edit. Clients can neither write nor read one.
-pub const DEVICE_NOTE: &str = "/~device";
-
-pub fn is_device_note(field: &str) -> bool {
-    field.ends_with(DEVICE_NOTE)
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -161,25 +155,6 @@ pub struct Update {
 }
 
 impl Update {
-    /// Adds fields whose names end in [`DEVICE_NOTE`], unless that would make the update too large.
-    pub fn add_device_notes(&mut self, notes: Vec<(String, serde_json::Value)>, body: Option<&Body>) {
-        if notes.is_empty() {
-            return;
-        }
-        let note = |(field, value): (String, _)| Change {
-            field: field.into(),
-            action: Action::Set(Json::new(&value)),
-            absorbed: 0,
-        };
-        let mut changes = self.changes.clone();
-        changes.extend(notes.into_iter().filter(|(field, _)| is_field_name(field)).map(note));
-        changes.sort_by(|a, b| a.field.cmp(&b.field));
-        let sizes = changes.iter().map(|change| (&*change.field, change.text().len()));
-        if check_size(sizes.chain(body.map(|body| ("", body.bytes())))).is_ok() {
-            self.changes = changes;
-        }
-    }
-
     pub fn record(&self) -> RecordId {
         match self.target {
             Target::Create { .. } => self.id,
@@ -213,7 +188,7 @@ impl Update {
             && (self.body == *body || self.body == body.and(Some(Digest::OMITTED)))
     }
 
-    /// Whether an honest writer could have made this. Only such updates can be packed.
+    /// Whether a receiver takes it, and a writer may sign it. Only such updates can be packed.
     pub fn is_well_formed(&self) -> bool {
         let sound = self
             .changes

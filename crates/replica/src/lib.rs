@@ -252,7 +252,7 @@ impl Replica {
         now: Now,
     ) -> Result<Self, DiskError> {
         let (me, mut rng) = (enrolment.certificate.claims.clone(), ChaCha20Rng::from_seed(seed));
-        storage::migrations::run_and_commit(&mut *disk, &me)?;
+        storage::migrations::run_and_commit(&mut *disk, &enrolment)?;
         let (_, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
         let started = running_time(&*disk);
         let mut membership = Membership::new(&enrolment, options.checks.clone());
@@ -418,6 +418,7 @@ impl Replica {
         self.mark_old_stand_ins();
         self.trim_parity(0);
         self.outbox.clear_soon(&mut self.cx);
+        self.releases.go_on_soon(&mut self.cx);
         self.review_orphans();
         self.districts.review_scoping_soon(&mut self.cx);
         self.announce_self();

@@ -231,7 +231,7 @@ impl Testbed {
             });
         }
         let bytes_before = Table::ALL.map(|table| old.cx.disk.bytes(table)).to_vec();
-        crate::salvage(&mut fresh, &old.me, &Damage { bytes_before, ..Damage::default() });
+        crate::salvage(&mut fresh, &old.enrolment, &Damage { bytes_before, ..Damage::default() });
         old.cx.disk = Box::new(fresh);
         self.restart(device, false);
     }

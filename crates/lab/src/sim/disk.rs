@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use floodline_api::DeviceId;
 use floodline_disk::{Damage, Disk, DiskError, Table};
-use floodline_fleet::Claims;
+use floodline_fleet::Enrolment;
 use parking_lot::Mutex;
 
 use super::computing::Counts;
@@ -203,10 +203,10 @@ impl SimDisk {
     }
 
     /// Does what a real device's repair does. Like a fault, it is not reported as a commit.
-    pub fn repair_if_found_damaged(&self, me: &Claims) {
+    pub fn repair_if_found_damaged(&self, me: &Enrolment) {
         if self.state.lock().found_damaged {
             let (damaged, mut fresh) = (self.image(), Self::new(u64::MAX, self.values.clone()));
-            for table in floodline_replica::tables_to_salvage(me.role) {
+            for table in floodline_replica::tables_to_salvage(me.certificate.claims.role) {
                 for (key, cell) in damaged.rows(table, &[]).filter(|(_, cell)| matches!(cell, Cell::Value(_))) {
                     fresh.change(table, key, cell.clone());
                 }

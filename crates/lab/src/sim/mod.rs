@@ -126,7 +126,7 @@ struct Running {
 impl Device for Simulated {
     fn start(&mut self, at: Time, now: Now, seed: [u8; 32]) -> Result<(), Trouble> {
         self.disk.set_time(at);
-        self.disk.repair_if_found_damaged(&self.enrolment.certificate.claims);
+        self.disk.repair_if_found_damaged(&self.enrolment);
         if self.upgraded.is_some_and(|upgraded| upgraded <= at) {
             self.options.wire = Wire::REHEARSAL;
         }

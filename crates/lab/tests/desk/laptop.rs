@@ -225,8 +225,8 @@ impl Laptop {
     /// Does to the stopped laptop's store what a repair does when damage cannot be mended.
     pub fn salvage(&self) {
         let settings = self.store_settings();
-        let me = Folder::open(self.folder()).unwrap().enrolment().unwrap().certificate.claims;
-        let tables = floodline_replica::tables_to_salvage(me.role);
+        let me = Folder::open(self.folder()).unwrap().enrolment().unwrap();
+        let tables = floodline_replica::tables_to_salvage(me.certificate.claims.role);
         // As if nothing were known of what the damage took.
         floodline_store::repair(&self.folder(), settings, &tables, |disk, _| {
             floodline_replica::salvage(disk, &me, &Default::default())

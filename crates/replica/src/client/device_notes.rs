@@ -62,9 +62,10 @@ impl<'a> Sight<'a> {
                 && self.copy.has_amounts_in(&it.field)
         });
         let stocktakes = recounted.filter_map(|it| Some((&*it.field, self.others_edits(update)?)));
-        let notes = Vec::from_iter(
-            accounts.chain(guests).chain(stocktakes).map(|(field, note)| (note_on(update.record(), field), note)),
-        );
+        // A field can be a part of an account and also a count. It then has the account's note alone, and without its
+        // own note a stocktake is taken to have missed any edit.
+        let notes = accounts.chain(guests).chain(stocktakes);
+        let notes = notes.filter_map(|(field, note)| Some((note_on(update.record(), field)?, note))).collect();
         update.add_device_notes(notes, body);
     }
 
@@ -145,8 +146,23 @@ mod tests {
     }
 
     #[test]
+    fn a_field_that_is_both_a_part_of_an_account_and_a_count_can_be_set() {
+        for field in ACCOUNT {
+            let (mut bed, other) = (Testbed::new(&[Shelter, Shelter]), if field == STATUS { PLACE } else { STATUS });
+            let ana = bed.create(0, json!({ "name": "Ana Ruiz", other: "injured", field: 7 }));
+            let moved = bed.edit(0, ana, json!({ "set": { other: "alive" }, "add": { field: 1 } })).update;
+            bed.meet(0, 1);
+            bed.edit(1, ana, json!({ "set": { field: 9 } }));
+            bed.meet(0, 1);
+            let value = &bed.read(0, ana).unwrap().fields[field][0];
+            assert_eq!((&value.value, &value.after), (&json!(9), &Some(vec![moved])));
+        }
+    }
+
+    #[test]
     fn a_client_cannot_write_a_field_that_would_be_hidden() {
-        let create = json!({ "kind": "person", "fields": { note_on(RecordId::default(), STATUS): 1 } });
+        let create =
+            json!({ "kind": "person", "fields": { note_on(RecordId::default(), STATUS).unwrap().as_str(): 1 } });
         let request = Request::Create(serde_json::from_value(create).unwrap());
         assert!(Testbed::new(&[Shelter]).try_to_ask(0, request).is_err());
     }

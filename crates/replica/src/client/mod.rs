@@ -33,6 +33,7 @@ mod values;
 mod view;
 mod write;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use floodline_api::{HeldBack, MAX_LINKS_ASKED, Refusal, Reply, Request, Response, Session, Stage};
@@ -63,7 +64,7 @@ use crate::erasure::{Clerk, Screen};
 use crate::gossip::state::Topic;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
-use crate::member::{Cache, ReleasedSubjects, Settled, recovery};
+use crate::member::{Cache, ReleasedSubjects, Settled, Subjects, recovery};
 use crate::repair::restored_writes;
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
@@ -93,6 +94,7 @@ pub(crate) struct Clients {
     /// What came with the hub's answer that is being dealt with.
     pub held_back_at_hub: Option<HeldBack>,
     paging: Paging,
+    pub subjects: RefCell<Subjects>,
     news: news::RecentNews,
 }
 
@@ -399,7 +401,10 @@ impl Replica {
                 }
                 self.stage(update).map(Reply::Stage)
             }
-            Request::Release(record) => self.release(record, &answer),
+            Request::Release(record) => {
+                self.clients.subjects.borrow_mut().review(self.local());
+                self.release(record, &answer).inspect(|_| self.release_due())
+            }
             Request::CarryOn => self.carry_on(),
             Request::Erasure(ruling) => {
                 let nonce = self.cx.rng.next_u64();
@@ -450,6 +455,7 @@ impl Replica {
         }
     }
 
+    /// `Subjects::review` must have been called since the cache last gained a record.
     pub(crate) fn release(&mut self, record: RecordId, answer: &Answer) -> Result<Reply, Refusal> {
         if self.local().may_have_forgotten_writes_to(record) && !matches!(answer, Answer::Custodied) {
             return Err(Refusal::NotCustodied);
@@ -466,8 +472,7 @@ impl Replica {
             self.releases.add(&mut *self.cx.disk, record, last_write.id);
             return Ok(Reply::Done);
         }
-        let is_about_it = |id| self.local().own_copy(id).is_some_and(|copy| copy.subject() == Some(record));
-        if self.cache.records().any(is_about_it) {
+        if self.clients.subjects.borrow().has(self.local(), record) {
             // Its summary must stay visible for as long as that record is.
             Cache::drop_bodies(&mut *self.cx.disk, record);
             ReleasedSubjects::add(&mut *self.cx.disk, record);
@@ -480,23 +485,18 @@ impl Replica {
             if self.cache.give_up(&mut self.cx, record) {
                 self.cache.return_overdue_leases(self.budget(), &mut self.cx, self.room, &mut self.links);
             }
-            if let Some(subject) = subject.filter(|&subject| self.cache.owns(subject))
-                && (ReleasedSubjects::remove(&mut *self.cx.disk, subject)
-                    || (self.cache.keeps(subject) && !self.local().may_have_written_to(subject)))
-                && let Err(refusal) = self.release(subject, &Answer::Custodied)
-            {
-                tracing::warn!(%subject, "a record that was released is still kept: {refusal}");
+            if let Some(subject) = subject.filter(|&subject| self.cache.owns(subject)) {
+                self.releases.note_freed(&mut *self.cx.disk, subject);
             }
-        } else if self.local().own_copy(record).is_none() && !self.has_known(record) {
+        } else if self.local().own_copy(record).is_none()
+            // Releasing a record a second time is no mistake.
+            && !self.outbox.write_cursor.written.has(record)
+            && !self.history.may_have_shown(&*self.cx.disk, record)
+        {
             return Err(Refusal::Invalid(format!("this device keeps no record {record}: check the id")));
         }
         self.recovery.note_released(&mut self.cx, record);
         Ok(Reply::Done)
-    }
-
-    /// Whether this device made or has shown the record, so that releasing it a second time is no mistake.
-    fn has_known(&self, record: RecordId) -> bool {
-        self.outbox.write_cursor.written.has(record) || self.history.may_have_shown(&*self.cx.disk, record)
     }
 
     /// What a client saw before the device lost its disk, the device has shown too, and its next write depends on.

@@ -15,7 +15,7 @@ use super::view::add_twins;
 use crate::Replica;
 use crate::context::Context;
 use crate::link::message::{Answer, ToHub};
-use crate::log::{Handed, PreviousHash};
+use crate::log::{Handed, PreviousHash, WellFormed};
 use crate::member::{Outbox, Pinning, ReleasedSubjects, blind_edits, cache_bytes};
 use crate::repair::{AloneSince, name_lost_offsets};
 use crate::storage::eviction::Use;
@@ -198,13 +198,18 @@ impl Replica {
                 BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
                 _ => Refusal::Invalid(error.to_string()),
             })?;
-        self.note_edited(&update, &current);
         sight.add_notes(&mut update, body.as_ref());
         crate::extensions::rehearse_write(self.cx.wire, &mut update, body.as_ref());
+        let checked = WellFormed::check(update, body, &self.membership).map_err(|fault| {
+            tracing::error!("refused a write that other devices would have refused, as if {fault}");
+            Refusal::Invalid("other devices would refuse this write, so nothing was written: split it".into())
+        })?;
+        let (update, body) = (checked.update(), checked.body());
+        self.note_edited(update, &current);
         rests_on.into_iter().for_each(|record| self.cache.renew_lease(&mut self.cx, record));
         self.cache.return_overdue_leases(self.budget(), &mut self.cx, self.room, &mut self.links);
         let long_past = if self.history.seen().is_long() { encode(self.history.seen()).len() } else { 0 };
-        let owed = self.withholding().past_for_a_write(&self.gossip, &update);
+        let owed = self.withholding().past_for_a_write(&self.gossip, update);
         let long_past = long_past + if owed == Seen::default() { 0 } else { encode(&owed).len() };
         let record = update.record();
         // A hub's copy of a record that it has never heard of is exact, and is still no more than this device's edits.
@@ -212,9 +217,9 @@ impl Replica {
             && record != id
             && (self.local().has_no_copy(record)
                 || self.local().own_copy(record).is_none_or(|copy| copy.origin.is_none()));
-        let listing = if is_blind { encode(&update).len() } else { 0 };
+        let listing = if is_blind { encode(update).len() } else { 0 };
         let bytes =
-            (encode(&(&update, &body)).len() + PROOF_BYTES + long_past + listing) as u64 + cache_bytes(&update) + 512;
+            (encode(&(update, body)).len() + PROOF_BYTES + long_past + listing) as u64 + cache_bytes(update) + 512;
         if !self.make_room_for(Use::OwnWrite, bytes) {
             for id in self.cache.give_way_to_a_write(self.budget(), &mut self.cx, &mut self.links) {
                 self.recorder().pin(id);
@@ -239,11 +244,12 @@ impl Replica {
         self.recorder().note_kept(record);
         if self.has_cache() && record != id {
             ReleasedSubjects::remove(&mut *self.cx.disk, record);
+            self.releases.cancel(&mut *self.cx.disk, record);
         }
         if is_blind {
-            blind_edits::add(&mut *self.cx.disk, &update);
+            blind_edits::add(&mut *self.cx.disk, update);
         }
-        Counts::note_written(&mut *self.cx.disk, &update);
+        Counts::note_written(&mut *self.cx.disk, update);
 
         let written =
             Written { record, update: id, replaced: update.replaces.clone(), spared: update.spared(), retried: false };
@@ -260,7 +266,7 @@ impl Replica {
             self.repair_wait.note_write(&owed);
         }
         let previous = (self.outbox.write_cursor.last, chain, &self.outbox.shown_chain);
-        let handed = Handed::sign(&self.enrolment.secret, previous, (update, body), (needs, witnesses, seen));
+        let handed = Handed::sign(&self.enrolment.secret, previous, checked, (needs, witnesses, seen));
         self.start_waiting();
         if self.links.values().all(|link| link.peer.is_none()) {
             AloneSince::begin(&mut *self.cx.disk, self.outbox.write_cursor.last, &handed.write.update);

@@ -13,7 +13,7 @@ use floodline_api::{Doubt, Marks, Upgrade};
 use floodline_context::release::Wire;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
-use floodline_record::{Extension, Update};
+use floodline_record::{Extension, NoteName, Update};
 
 use crate::doubts::COPIES;
 use crate::gossip::state::extension::{Class, ExtensionTopic};
@@ -35,6 +35,19 @@ fn note(disk: &mut dyn Disk, extension: Extension) {
             disk.put(table, &key, &[0]);
         }
     }
+}
+
+pub(crate) fn has_noted_any(disk: &dyn Disk) -> bool {
+    !beyond(disk, Wire(0)).is_empty()
+}
+
+/// No write has this extension after all. It stays noted if a notice has it.
+pub(crate) fn forget(disk: &mut dyn Disk, extension: Extension) {
+    // A person may have overruled it.
+    for noted in [extension, Extension { conceals: false, ..extension }] {
+        COPIES.into_iter().for_each(|table| disk.delete(table, &key(noted)));
+    }
+    salvage(disk);
 }
 
 /// The extensions that have reached this device, and that a device of this version cannot interpret.
@@ -92,7 +105,7 @@ pub(crate) fn upgrade_needed(disk: &dyn Disk, own: Wire) -> Option<Upgrade> {
 /// In a rehearsal, an upgraded device extends each of its creates, so that older devices must carry an extension intact.
 pub(crate) fn rehearse_write(own: Wire, update: &mut Update, body: Option<&floodline_record::Body>) {
     if own.is_rehearsal() && update.is_create() {
-        let field = Extension { wire: own.0, conceals: false }.field("rehearsal");
+        let field = NoteName::of_extension(Extension { wire: own.0, conceals: false }, "rehearsal");
         update.add_device_notes(vec![(field, true.into())], body);
     }
 }

@@ -42,7 +42,46 @@ fn concealing_write(device: &Replica, after: Option<UpdateId>) -> (RecordId, Fre
     let update = Update { id, at: Timestamp(60), target, changes, replaces: Vec::new(), body: None };
     let before = (after, Default::default(), &Default::default());
     let past = (Default::default(), Vec::new(), Seen::default());
-    (id, Freight::of_write(Handed::sign(&device.enrolment.secret, before, (update, None), past)))
+    let write = crate::log::WellFormed::check(update, None, &device.membership).unwrap();
+    (id, Freight::of_write(Handed::sign(&device.enrolment.secret, before, write, past)))
+}
+
+#[test]
+fn a_count_with_an_odd_name_makes_no_extension() {
+    let (mut bed, field) = (Testbed::new(&[Shelter, Shelter]), "~19!/crates");
+    let water = bed.create(0, json!({"quantity": 1000}));
+    bed.edit(0, water, json!({"add": {field: 1}}));
+    bed.meet(0, 1);
+    let stocktake = bed.edit(1, water, json!({"set": {field: 5}})).update;
+    let signed = bed.devices[1].outbox.handed(&*bed.devices[1].cx.disk, stocktake).unwrap().write.update;
+    assert_eq!(signed.changes.len(), 1, "release 0.3.0 would take its note for an extension");
+    assert_eq!((doubt(&mut bed, 1), status(&mut bed, 1).needs_upgrade), (None, None));
+}
+
+#[test]
+fn a_note_that_release_0_3_0_named_as_an_extension_closes_no_kiosk_and_an_upgrade_reopens_one() {
+    for has_a_true_one in [false, true] {
+        let (mut bed, extension) = (Testbed::new(&[Shelter, Handheld]), Extension { wire: NEXT, conceals: true });
+        let id = UpdateId { writer: Writer { device: bed.devices[1].me.device, incarnation: 78 }, seq: 1 };
+        let draft = floodline_record::Draft { set: [("~19!/crates".into(), json!(5))].into(), ..Default::default() };
+        let target = Target::Create { kind: Kind::Supply, about: None };
+        let (mut update, _) = draft.into_update(id, Timestamp(60), target, &Default::default()).unwrap();
+        update.add_device_notes(vec![(NoteName::of_extension(extension, "crates"), json!([7]))], None);
+        let write = crate::log::WellFormed::check(update, None, &bed.devices[1].membership).unwrap();
+        let before = (None, Default::default(), &Default::default());
+        let handed = Handed::sign(&bed.devices[1].enrolment.secret, before, write, Default::default());
+        bed.take_drive(0, &[Freight::of_write(handed)], Source::Trusted);
+        assert_eq!((bed.devices[0].log.heads().has(id), doubt(&mut bed, 0)), (true, None));
+
+        note(&mut *bed.devices[0].cx.disk, extension);
+        if has_a_true_one {
+            let (_, write) = concealing_write(&bed.devices[1], None);
+            bed.take_drive(0, &[write], Source::Trusted);
+        }
+        crate::storage::migrations::mark_outdated(&mut *bed.devices[0].cx.disk);
+        bed.restart(0, false);
+        assert_eq!(status(&mut bed, 0).needs_upgrade, upgrade(true).filter(|_| has_a_true_one));
+    }
 }
 
 #[test]

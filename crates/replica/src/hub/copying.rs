@@ -100,24 +100,23 @@ impl Replica {
             Copying::Fetched(handed) => {
                 if from != LOCAL {
                     // A false one would make the holders drop this hub.
-                    handed.write.verify(&self.membership)?;
+                    handed.write.verify(&self.membership).inspect_err(|_| {
+                        self.hub.give_up_copying(&mut self.cx, &mut self.links, from, handed.write.update.id)
+                    })?;
                 }
                 self.hub.relay.take_whole(from, &handed, self.cx.now);
             }
-            Copying::Withdrawn(id) => {
-                if self.hub.relay.withdraw(from, id) {
-                    self.send(from, Copying::Done { id, holders: Vec::new(), has_room: false });
-                }
-            }
+            Copying::Withdrawn(id) => self.hub.give_up_copying(&mut self.cx, &mut self.links, from, id),
             Copying::BodyStore { handed, position, is_urgent } if is_from_hub || is_far => {
                 let id = handed.write.update.id;
                 let has_it = match position.filter(|_| is_from_hub) {
                     Some(position) => {
-                        self.hold_placed(*handed, position, if is_urgent { Use::FreshCopy } else { Use::Carry })?
+                        self.hold_placed(*handed, position, if is_urgent { Use::FreshCopy } else { Use::Carry })
                     }
-                    None => self.take_handed(from, *handed)?,
+                    None => self.take_handed(from, *handed),
                 };
-                self.send(from, Copying::Held(id, has_it));
+                self.send(from, Copying::Held(id, has_it == Ok(true)));
+                has_it?;
             }
             Copying::Held(id, has_it) => {
                 let was_sent = self.hub.relay.note_held(from, device, id, has_it) | self.hub.whole_copies.has(id, from);

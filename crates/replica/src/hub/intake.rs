@@ -56,6 +56,13 @@ fn known_positions(disk: &dyn Disk, log: &IndexedLog, id: UpdateId) -> Vec<Posit
 }
 
 impl Hub {
+    /// Ends a writer's request for copies of a write, if it has made one.
+    pub(super) fn give_up_copying(&mut self, cx: &mut Context, links: &mut Links, writer: LinkId, id: UpdateId) {
+        if self.relay.withdraw(writer, id) {
+            links.send(cx, writer, Copying::Done { id, holders: Vec::new(), has_room: false });
+        }
+    }
+
     /// There is room again.
     pub(crate) fn invite_refused(&mut self, cx: &mut Context, links: &mut Links) {
         let refused = self.members.iter_mut().filter(|(_, member)| !member.refused.is_empty());
@@ -73,7 +80,14 @@ impl Replica {
         }
         self.hub.relay.take_whole(from, &handed, self.cx.now);
         self.hub.relay.review_soon(&mut self.cx);
-        if !self.take_handed(from, handed)?
+        let has_room = self.take_handed(from, handed).inspect_err(|&fault| {
+            if fault == Fault::RepeatedNote {
+                // Without an answer, its writer would stop handing in the later ones, which can at least be held back.
+                self.links.send(&mut self.cx, from, ToMember::Taken(id, None));
+                self.hub.give_up_copying(&mut self.cx, &mut self.links, from, id);
+            }
+        })?;
+        if !has_room
             && let Some(member) = self.hub.members.get_mut(&from).filter(|member| !member.refused.contains(&id))
         {
             member.refused.push(id);

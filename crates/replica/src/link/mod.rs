@@ -335,7 +335,11 @@ impl Replica {
                 Some(Event::Message(bytes, charge)) => {
                     let message = Message::read(&bytes).ok_or(Fault::Garbled)?;
                     self.charge(id, &message, charge as u64);
-                    self.dispatch(id, message)?;
+                    match self.dispatch(id, message) {
+                        // The sender is honest, and would send the same write again on its next link.
+                        Err(fault @ Fault::RepeatedNote) => tracing::warn!(link = id.0, "skipped a message: {fault}"),
+                        outcome => outcome?,
+                    }
                 }
             }
         }

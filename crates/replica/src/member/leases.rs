@@ -308,7 +308,8 @@ impl Cache {
         }
         Self::drop_bodies(&mut *cx.disk, id);
         self.repin(&mut *cx.disk, id, Pinning::Lent);
-        self.renew_lease(cx, id);
+        // Its subjects are kept for good until it has gone, so their trail has no lease to renew.
+        self.leases.renew(id, cx.now);
         self.leases.save(&mut *cx.disk);
         true
     }

@@ -1,45 +1,119 @@
-//! Releases that have been accepted, and that take effect once the cache includes the record's last write.
+//! Releases that have been accepted, and have yet to take effect.
 //!
 //! Receipts can reach a handheld before the refresh that brings the same write into its cache. Until that refresh, reads
-//! apply the write on top of the cached record, so the record has to stay.
+//! apply the write on top of the cached record, so the record has to stay. And a record that goes may take its subject with
+//! it, and that subject's in turn. A client chooses how long such a trail is, so the work is done in steps that each commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
 use floodline_record::{RecordId, UpdateId};
 
+use super::LocalView;
+use crate::Millis;
+use crate::context::Context;
 use crate::storage::rows::Rows;
+use crate::timers::Timer;
 
 const KEY_PREFIX: &[u8] = b"release ";
+const FREED_PREFIX: &[u8] = b"freed subject ";
+/// Each takes a few rows.
+pub(super) const RELEASES_A_STEP: usize = 32;
 
-/// For each record, the last write that this device had made to it when it was released.
-pub(crate) struct PendingReleases(BTreeMap<RecordId, UpdateId>);
+pub(crate) struct PendingReleases {
+    /// For each record, the last write that this device had made to it when it was released.
+    last_writes: BTreeMap<RecordId, UpdateId>,
+    /// The subjects of records that have gone.
+    freed: BTreeSet<RecordId>,
+}
 
-fn key(record: RecordId) -> Vec<u8> {
-    [KEY_PREFIX, &record.to_key()].concat()
+pub(super) enum Due {
+    /// The cache now includes this write, which was the device's last to the record when that was released.
+    Cached(RecordId, UpdateId),
+    /// A record that was about this one has gone.
+    Freed(RecordId),
+}
+
+fn key(prefix: &[u8], record: RecordId) -> Vec<u8> {
+    [prefix, &record.to_key()].concat()
 }
 
 impl PendingReleases {
     pub fn open(disk: &dyn Disk) -> Self {
-        let mut pending = BTreeMap::new();
+        let (mut last_writes, mut freed) = (BTreeMap::new(), BTreeSet::new());
         disk.each(Table::State, KEY_PREFIX, |key, last_write: UpdateId| {
-            pending.extend(RecordId::from_key(key).map(|record| (record, last_write)));
+            last_writes.extend(RecordId::from_key(key).map(|record| (record, last_write)));
         });
-        Self(pending)
+        disk.each(Table::State, FREED_PREFIX, |key, ()| freed.extend(RecordId::from_key(key)));
+        Self { last_writes, freed }
     }
 
     pub fn add(&mut self, disk: &mut dyn Disk, record: RecordId, last_write: UpdateId) {
-        self.0.insert(record, last_write);
-        disk.save(Table::State, &key(record), &last_write);
+        self.last_writes.insert(record, last_write);
+        disk.save(Table::State, &key(KEY_PREFIX, record), &last_write);
     }
 
-    /// Removes and returns the releases whose last write is now cached.
-    pub fn take_due(&mut self, disk: &mut dyn Disk, is_cached: impl Fn(UpdateId) -> bool) -> Vec<(RecordId, UpdateId)> {
-        let due: Vec<_> = self.0.extract_if(.., |_, last_write| is_cached(*last_write)).collect();
-        for &(record, _) in &due {
-            disk.delete(Table::State, &key(record));
+    /// The device has written to the record again.
+    pub fn cancel(&mut self, disk: &mut dyn Disk, record: RecordId) {
+        if self.last_writes.remove(&record).is_some() {
+            disk.delete(Table::State, &key(KEY_PREFIX, record));
         }
-        due
+    }
+
+    pub fn note_freed(&mut self, disk: &mut dyn Disk, subject: RecordId) {
+        self.freed.insert(subject);
+        disk.put(Table::State, &key(FREED_PREFIX, subject), &[0]);
+    }
+
+    /// Has another step taken soon, unless there can be nothing to do.
+    pub fn go_on_soon(&self, cx: &mut Context) {
+        if !self.last_writes.is_empty() || !self.freed.is_empty() {
+            cx.timers.set(Timer::ClearOutbox, cx.now + Millis(1));
+        }
+    }
+
+    pub(super) fn take_due(&mut self, disk: &mut dyn Disk, is_cached: impl Fn(UpdateId) -> bool) -> Option<Due> {
+        if let Some(subject) = self.freed.pop_first() {
+            disk.delete(Table::State, &key(FREED_PREFIX, subject));
+            return Some(Due::Freed(subject));
+        }
+        let (record, last_write) = self.last_writes.extract_if(.., |_, last_write| is_cached(*last_write)).next()?;
+        disk.delete(Table::State, &key(KEY_PREFIX, record));
+        Some(Due::Cached(record, last_write))
+    }
+}
+
+/// What the kept records are about. A create says that once and for all, so each record is read only once.
+#[derive(Default)]
+pub(crate) struct Subjects {
+    of: BTreeMap<RecordId, Option<RecordId>>,
+    /// Each subject, with a record that is about it.
+    pairs: BTreeSet<(RecordId, RecordId)>,
+    /// The records among those whose creates had not come.
+    unsure: Vec<RecordId>,
+}
+
+impl Subjects {
+    /// Catches up with the records that the cache has gained.
+    pub fn review(&mut self, local: LocalView) {
+        let gone = self.of.keys().copied().filter(|&id| !local.cache.owns(id));
+        for id in Vec::from_iter(gone.chain(self.unsure.drain(..))) {
+            if let Some(Some(subject)) = self.of.remove(&id) {
+                self.pairs.remove(&(subject, id));
+            }
+        }
+        for id in Vec::from_iter(local.cache.records().filter(|id| !self.of.contains_key(id))) {
+            let copy = local.own_copy(id).unwrap_or_default();
+            self.of.insert(id, copy.subject());
+            self.pairs.extend(copy.subject().map(|subject| (subject, id)));
+            self.unsure.extend((!copy.has_create()).then_some(id));
+        }
+    }
+
+    /// Whether a record that was kept at the last review, and still is, is about this one.
+    pub fn has(&self, local: LocalView, subject: RecordId) -> bool {
+        let about_it = self.pairs.range((subject, RecordId::default())..).take_while(|pair| pair.0 == subject);
+        about_it.into_iter().any(|&(_, id)| local.cache.owns(id))
     }
 }
 
@@ -157,6 +231,27 @@ mod tests {
         phone.edit(record, edit, &Default::default()).unwrap();
         return_to_camp(&mut bed);
         assert!(bed.devices[PHONE].cache.owns(record));
-        assert!(bed.devices[PHONE].releases.0.is_empty());
+        assert!(bed.devices[PHONE].releases.last_writes.is_empty());
+    }
+
+    #[test]
+    fn a_long_trail_is_released_a_few_records_at_a_time_and_across_restarts() {
+        let (mut bed, first) = camp_with_a_custodied_write();
+        let mut trail = vec![first];
+        for _ in 0..10 * RELEASES_A_STEP {
+            let create = json!({"kind": "sighting", "about": trail.last(), "fields": {"status": "alive"}});
+            let reply = bed.ask(PHONE, Request::Create(serde_json::from_value(create).unwrap()));
+            let Reply::Written(written) = reply else { panic!("not a write") };
+            trail.push(written.record);
+        }
+        bed.wait(Millis::seconds(30));
+        search(&mut bed);
+        bed.scatter();
+        let kept = |bed: &Testbed| trail.iter().filter(|&&id| bed.devices[PHONE].cache.owns(id)).count();
+        trail.iter().for_each(|&record| _ = bed.ask(PHONE, Request::Release(record)));
+        assert!(kept(&bed) >= trail.len() - 3 * RELEASES_A_STEP, "only {} are left after one request", kept(&bed));
+        bed.restart(PHONE, false);
+        bed.wait(Millis::seconds(1));
+        assert_eq!(kept(&bed), 0);
     }
 }

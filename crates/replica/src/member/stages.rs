@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
-use super::{Cache, Outbox};
+use super::releases::{Due, RELEASES_A_STEP};
+use super::{Cache, Outbox, ReleasedSubjects};
 use crate::context::Context;
 use crate::custody::anchor::Anchors;
 use crate::custody::holdings::BodyRange;
@@ -92,22 +93,43 @@ impl Replica {
     pub(crate) fn note_view_moved(&mut self) {
         let included = if self.has_cache() { &self.cache.cut.heads } else { self.log.heads() };
         self.outbox.note_included(included);
-        for (record, last_write) in self.releases.take_due(&mut *self.cx.disk, |write| included.has(write)) {
-            // A later write to the record cancels its release.
-            let latest = self.outbox.writes_to(record).max_by_key(|&id| self.outbox.get(id).map(|own| own.number));
-            if latest == Some(last_write)
-                && let Err(refusal) = self.release(record, &Answer::Custodied)
-            {
-                tracing::warn!(%record, "a record that was released is still kept: {refusal}");
-            }
-        }
+        self.release_due();
         self.review_rollback();
         self.recover();
         self.outbox.clear_soon(&mut self.cx);
     }
 
+    /// Carries out a few of the releases that are due.
+    pub(crate) fn release_due(&mut self) {
+        for done in 0..RELEASES_A_STEP {
+            let included = if self.has_cache() { &self.cache.cut.heads } else { self.log.heads() };
+            let (record, is_released) = match self.releases.take_due(&mut *self.cx.disk, |write| included.has(write)) {
+                None => return,
+                Some(Due::Cached(record, last_write)) => {
+                    // Release 0.3.0 left the row in place when a later write to the record cancelled its release.
+                    let number = |&id: &_| self.outbox.get(id).map(|own| own.number);
+                    (record, self.outbox.writes_to(record).max_by_key(number).is_none_or(|it| it == last_write))
+                }
+                Some(Due::Freed(subject)) => {
+                    let is_released = self.cache.owns(subject)
+                        && (ReleasedSubjects::remove(&mut *self.cx.disk, subject)
+                            || (self.cache.keeps(subject) && !self.local().may_have_written_to(subject)));
+                    (subject, is_released)
+                }
+            };
+            if done == 0 {
+                self.clients.subjects.borrow_mut().review(self.local());
+            }
+            if is_released && let Err(refusal) = self.release(record, &Answer::Custodied) {
+                tracing::warn!(%record, "a record that was released is still kept: {refusal}");
+            }
+        }
+        self.releases.go_on_soon(&mut self.cx);
+    }
+
     /// A settled write leaves the outbox. Its body stays, for as long as its record is kept and shows it.
     pub(crate) fn clear_outbox(&mut self) {
+        self.release_due();
         let mut moved = 0;
         while moved < self.budget().movable_bytes()
             && let Some((write, position)) = self.outbox.take_settled(&mut *self.cx.disk)

@@ -31,7 +31,7 @@ pub(crate) mod withholding;
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Damage, Disk, DiskError, KEYLESS, Table};
-use floodline_fleet::{Claims, Enrolment, Role};
+use floodline_fleet::{Enrolment, Role};
 use floodline_record::{DeviceId, Record, RecordId, UpdateId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -105,7 +105,8 @@ pub fn tables_to_salvage(role: Role) -> Vec<Table> {
 
 /// Makes a disk that has only the intact rows of those tables into one that a replica can open.
 /// The caller commits.
-pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
+pub fn salvage(disk: &mut dyn Disk, enrolment: &Enrolment, damage: &Damage) {
+    let me = &enrolment.certificate.claims;
     Outbox::rebuild_rows(disk);
     Spares::restore(disk, damage);
     LostWrites::note(disk, damage);
@@ -116,7 +117,7 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
         // The migrations must not read an index that disagrees with its log.
         clear_derived_tables(disk);
     }
-    crate::storage::migrations::run(disk, me);
+    crate::storage::migrations::run(disk, enrolment);
     let cache = Cache::open(disk, DeviceId::default());
     // A shelter's view is its log, and a vehicle's cache follows its own log only. A handheld's outbox can make up for
     // its log, or its log for its outbox, but a write that both have lost must not stay in the view. Without its state,

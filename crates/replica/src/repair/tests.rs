@@ -78,7 +78,7 @@ impl Device {
             });
         }
         let bytes_before = Table::ALL.map(|table| self.disk.bytes(table)).to_vec();
-        salvage(&mut fresh, &self.replica.me, &Damage { bytes_before, ..Damage::default() });
+        salvage(&mut fresh, &self.replica.enrolment, &Damage { bytes_before, ..Damage::default() });
         fresh.commit().unwrap();
         Self::on(self.enrolment, fresh, 2)
     }

@@ -214,6 +214,12 @@ impl Replica {
                 match verified.and_then(|segment| voucher!(self).take(segment, &mut incoming.bytes)) {
                     Ok(segment) if segment.span != span || !is_asked_for => return Err(Fault::OutOfTurn),
                     Ok(_) => {}
+                    // The rest of its stream will be signed again, and a copy from before then would look like a fork.
+                    Err(fault @ Fault::RepeatedNote) => {
+                        self.exchanges.entry(id).and_modify(|exchange| exchange.has_refused_to_relay = true);
+                        self.send(id, SyncMessage::StopRelaying);
+                        return Err(fault);
+                    }
                     Err(fault) => return self.ask_again_if_blameless(id, &incoming, fault),
                 }
                 let (source, room) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, self.budget().for_transit());

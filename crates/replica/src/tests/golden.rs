@@ -59,7 +59,8 @@ fn sighting(bed: &Testbed) -> (Update, Body) {
 fn entry(bed: &Testbed) -> Entry {
     let (secret, (update, body)) = (&bed.devices[0].enrolment.secret, sighting(bed));
     let start = (None, Default::default(), &Default::default());
-    let handed = Handed::sign(secret, start, (update, Some(body)), Default::default());
+    let write = crate::log::WellFormed::check(update, Some(body), &bed.devices[0].membership).unwrap();
+    let handed = Handed::sign(secret, start, write, Default::default());
     Entry::sign(secret, Default::default(), span(bed).end(), Default::default(), handed)
 }
 

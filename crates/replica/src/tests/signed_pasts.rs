@@ -108,7 +108,8 @@ fn a_writer_whose_frontier_is_sometimes_long_does_not_end_segments() {
         let update = Update { id: UpdateId { writer, seq }, ..template.clone() };
         let seen = Seen { updates: [(ana.writer, ana.seq)].into_iter().collect(), ..Seen::default() };
         let past = (others[..streams].iter().copied().collect(), Vec::new(), seen);
-        let handed = Handed::sign(&secret, (after, before, &shown), (update, None), past);
+        let write = crate::log::WellFormed::check(update, None, &bed.devices[SOUTH].membership).unwrap();
+        let handed = Handed::sign(&secret, (after, before, &shown), write, past);
         (after, before) = (Some(handed.write.update.id), handed.write.head().as_previous());
         shown = handed.write.proof.past().unwrap().next_chain();
         bed.devices[TRUCK].take_waiting(LOCAL, handed).unwrap();
@@ -128,7 +129,8 @@ fn a_writer_that_breaks_the_chain_of_its_past_spoils_no_segment() {
     for (seq, needs) in (1..).zip([VersionVector::default(), VersionVector::default(), unmet.clone(), unmet]) {
         let update = Update { id: UpdateId { seq, ..template.id }, ..template.clone() };
         let previous = (None, before, &ShownChain::following(Some(ana)));
-        let handed = Handed::sign(&secret, previous, (update, None), (needs, Vec::new(), Seen::default()));
+        let write = crate::log::WellFormed::check(update, None, &bed.devices[SOUTH].membership).unwrap();
+        let handed = Handed::sign(&secret, previous, write, (needs, Vec::new(), Seen::default()));
         before = handed.write.head().as_previous();
         bed.devices[TRUCK].take_waiting(LOCAL, handed).unwrap();
     }

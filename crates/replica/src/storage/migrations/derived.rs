@@ -13,7 +13,7 @@ use floodline_record::{About, Draft, Kind, Record, RecordId, Target, Timestamp, 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{PARTS_OF_A_DISK, remerge};
+use super::{PARTS_OF_A_DISK, load_progress, remerge, save_progress};
 use crate::index::{Index, Mentions};
 use crate::log::Log;
 use crate::storage::rows::{Rows, encode, fingerprint};
@@ -81,6 +81,13 @@ pub(super) static CURRENT: LazyLock<Derivation> = LazyLock::new(|| {
     let short = |[a, b, c, d, ..]: [u8; 8]| [a, b, c, d];
     Derivation { records: short(fingerprint(&merged)), names: short(fingerprint(&(mentioned, postings))) }
 });
+
+/// Has the derived rows made again after the last step, as if other code had made them.
+pub(super) fn mark_stale(disk: &mut dyn Disk) {
+    let other = Derivation { records: CURRENT.records.map(|byte| !byte), ..*CURRENT };
+    let (steps_run, _) = load_progress(disk);
+    save_progress(disk, steps_run, Some(other));
+}
 
 /// Does a part of the work for rows that were `made_by` other code, and returns whether any is left. Releases up to
 /// 0.2.0 do not say which code that was.
@@ -155,7 +162,7 @@ mod tests {
     use floodline_api::{Reply, Request};
     use floodline_disk::MemoryDisk;
 
-    use super::super::{STEPS, advance, save_progress};
+    use super::super::{STEPS, advance};
     use super::*;
     use crate::Millis;
     use crate::testbed::Testbed;
@@ -186,8 +193,8 @@ mod tests {
         for role in [Role::Shelter, Role::Handheld] {
             for parts in 0.. {
                 let (mut bed, records) = derived_by_other_code(role);
-                let crate::Replica { cx, me, .. } = &mut bed.devices[0];
-                let is_unfinished = (0..parts).all(|_| advance(&mut *cx.disk, me, STEPS));
+                let crate::Replica { cx, enrolment, .. } = &mut bed.devices[0];
+                let is_unfinished = (0..parts).all(|_| advance(&mut *cx.disk, enrolment, STEPS));
                 bed.restart(0, false);
                 bed.wait(Millis::minutes(1));
                 let crate::Replica { cx, log, .. } = &bed.devices[0];

@@ -37,6 +37,6 @@ mod tests {
         let (mut disk, id) = (MemoryDisk::new(1 << 20), RecordId::default());
         disk.save(Table::Cache, &id.to_key(), &(EARLY, Record::default()));
         crate::storage::migrations::run(&mut disk, &phone());
-        assert_eq!(Cache::open(&disk, phone().device).pinning(id), Some(Pinning::Blind));
+        assert_eq!(Cache::open(&disk, phone().certificate.claims.device).pinning(id), Some(Pinning::Blind));
     }
 }

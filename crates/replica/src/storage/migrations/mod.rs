@@ -18,15 +18,17 @@ mod cancelled_amounts;
 mod departed;
 mod derived;
 mod early_pinning;
+mod false_extensions;
 mod horizon;
 pub(crate) mod remerge;
 mod repair_wait;
+mod repeated_notes;
 mod unmarked_stand_ins;
 
 use floodline_disk::{Disk, DiskError, Table};
-use floodline_fleet::Claims;
+use floodline_fleet::{Claims, Enrolment};
 
-use self::Step::{InParts, Whole};
+use self::Step::{InParts, Signing, Whole};
 use self::derived::{CURRENT, Derivation};
 pub(crate) use self::unmarked_stand_ins::LateMarker;
 pub(crate) use self::unmarked_stand_ins::check_not_written_again;
@@ -41,6 +43,8 @@ enum Step {
     Whole(fn(&mut dyn Disk, &Claims)),
     /// For a step that may rewrite most of a table. Each call converts a part, and returns whether any rows are left.
     InParts(fn(&mut dyn Disk, &Claims) -> bool),
+    /// The same, for a step that needs the device's key.
+    Signing(fn(&mut dyn Disk, &Enrolment) -> bool),
 }
 
 /// In the order in which they run. Once a step has been released, it is never removed or moved.
@@ -56,6 +60,8 @@ const STEPS: &[Step] = &[
     // This derived the indexes again, as `derived` now does after the last step.
     Whole(|_, _| {}),
     Whole(departed::await_departed_guests),
+    Signing(repeated_notes::drop_repeated_notes),
+    Whole(false_extensions::forget_false_extensions),
     // Add new steps above this line.
 ];
 
@@ -64,7 +70,7 @@ const STEPS: &[Step] = &[
 const STEPS_RUN: &[u8] = b"migrations";
 
 /// Brings a disk's rows to the current format.
-pub(crate) fn run_and_commit(disk: &mut dyn Disk, me: &Claims) -> Result<(), DiskError> {
+pub(crate) fn run_and_commit(disk: &mut dyn Disk, me: &Enrolment) -> Result<(), DiskError> {
     let is_new = Table::ALL.into_iter().all(|table| disk.bytes(table) == 0);
     while advance(disk, me, STEPS) {
         if !is_new {
@@ -75,13 +81,18 @@ pub(crate) fn run_and_commit(disk: &mut dyn Disk, me: &Claims) -> Result<(), Dis
 }
 
 /// The same in one batch, for a repair, which must be committed whole.
-pub(crate) fn run(disk: &mut dyn Disk, me: &Claims) {
+pub(crate) fn run(disk: &mut dyn Disk, me: &Enrolment) {
     run_steps(disk, me, STEPS);
 }
 
 /// Marks a disk that this release has filled, so that no step reads through it.
 pub(crate) fn mark_current(disk: &mut dyn Disk) {
     save_progress(disk, STEPS.len(), Some(*CURRENT));
+}
+
+fn load_progress(disk: &dyn Disk) -> (usize, Option<Derivation>) {
+    let (steps_run, Trailing(derived_by)) = disk.load(Table::State, STEPS_RUN).unwrap_or((0, Trailing(None)));
+    (steps_run, derived_by)
 }
 
 fn save_progress(disk: &mut dyn Disk, steps_run: usize, derived_by: Option<Derivation>) {
@@ -94,13 +105,13 @@ pub(crate) fn mark_outdated(disk: &mut dyn Disk) {
     disk.delete(Table::State, STEPS_RUN);
 }
 
-fn run_steps(disk: &mut dyn Disk, me: &Claims, steps: &[Step]) {
+fn run_steps(disk: &mut dyn Disk, me: &Enrolment, steps: &[Step]) {
     while advance(disk, me, steps) {}
 }
 
 /// Runs the next step, or its next part. Returns false if none was left.
-fn advance(disk: &mut dyn Disk, me: &Claims, steps: &[Step]) -> bool {
-    let (already_run, Trailing(derived_by)) = disk.load(Table::State, STEPS_RUN).unwrap_or((0_usize, Trailing(None)));
+fn advance(disk: &mut dyn Disk, enrolment: &Enrolment, steps: &[Step]) -> bool {
+    let ((already_run, derived_by), me) = (load_progress(disk), &enrolment.certificate.claims);
     match steps.get(already_run) {
         None if derived_by == Some(*CURRENT) => return false,
         None => {
@@ -110,9 +121,12 @@ fn advance(disk: &mut dyn Disk, me: &Claims, steps: &[Step]) -> bool {
             return true;
         }
         Some(InParts(part)) if part(disk, me) => return true,
-        Some(InParts(_)) => {}
+        Some(Signing(part)) if part(disk, enrolment) => return true,
+        Some(InParts(_) | Signing(_)) => {}
         Some(Whole(step)) => step(disk, me),
     }
+    // The step may have marked the derived rows as stale.
+    let (_, derived_by) = load_progress(disk);
     save_progress(disk, already_run + 1, derived_by);
     true
 }
@@ -124,9 +138,9 @@ mod tests {
 
     use super::*;
 
-    pub(super) fn phone() -> Claims {
+    pub(super) fn phone() -> Enrolment {
         let applicant = Applicant { name: "phone".into(), role: Role::Handheld, camp: None, seed: [1; 32] };
-        Authority::found("valley", Default::default(), [2; 32]).enrol([applicant]).remove(0).certificate.claims
+        Authority::found("valley", Default::default(), [2; 32]).enrol([applicant]).remove(0)
     }
 
     fn trace(disk: &dyn Disk) -> Vec<u8> {

@@ -55,7 +55,7 @@ mod tests {
             let mut disk = MemoryDisk::new(1 << 20);
             disk.save(Table::Retries, ROLLBACK, &(past, false, deadline));
             disk.save(Table::Retries, EVIDENCE, &(past.map_or(shown.clone(), |_| Seen::default()), None::<()>));
-            convert_repair_wait(&mut disk, &phone());
+            convert_repair_wait(&mut disk, &phone().certificate.claims);
             let wait = RepairWait::open(&disk);
             assert_eq!((wait.past(), wait.needs_carrier()), (Some(&shown), deadline.is_none()));
             assert_eq!(disk.keys(Table::Retries, &[]).len(), 1);

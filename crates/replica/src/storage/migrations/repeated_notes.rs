@@ -1,0 +1,67 @@
+//! Frees a device that release 0.3.0 stranded, by signing a write with two notes under one name.
+//!
+//! No other device took that write, so it is still in the outbox, and all the device's later writes wait behind it. The
+//! step drops the second note and signs the write again under the same id, wherever the device has stored it.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use floodline_disk::{Disk, Table};
+use floodline_fleet::{Enrolment, Signature};
+
+use super::{PARTS_OF_A_DISK, derived};
+use crate::hub::Waiting;
+use crate::log::write_proofs::Row;
+use crate::log::{Handed, resign_own_streams};
+use crate::member::Parity;
+use crate::storage::rows::{Rows, number_in};
+
+/// The outbox is mended last, since its rows are what says that there is work left.
+pub(super) fn drop_repeated_notes(disk: &mut dyn Disk, me: &Enrolment) -> bool {
+    let mut mended = BTreeMap::new();
+    disk.each(Table::Outbox, &[], |key, handed: Handed| {
+        mended.extend(handed.write.mended(me).map(|write| (number_in(key), (write, handed))));
+    });
+    if mended.is_empty() {
+        return false;
+    }
+    let most_bytes = disk.capacity() / PARTS_OF_A_DISK;
+    if resign_own_streams(disk, me, most_bytes) {
+        return true;
+    }
+    tracing::warn!(writes = mended.len(), "signed again the writes that release 0.3.0 had made unfit to send");
+    let signatures = mended.values().map(|(new, old)| [&old.write, new].map(|it| it.proof.signature.bare));
+    mend_pasts(disk, &Vec::from_iter(signatures));
+    let mut parity = Parity::open(disk);
+    for (number, (write, handed)) in mended {
+        let key = write.update.id.to_key();
+        let mend = |held: &mut Handed| held.write.mended(me).map(|write| held.write = write).is_some();
+        if let Some(row) = disk.get(Table::Waiting, &key).and_then(|row| Waiting::rewritten(&row, mend)) {
+            disk.put(Table::Waiting, &key, &row);
+        }
+        let handed = Handed { write, ..handed };
+        parity.around_a_change(disk, number, |disk| disk.save(Table::Outbox, &number.to_be_bytes(), &handed));
+    }
+    // The index may lack the updates of a segment that the device could not open.
+    derived::mark_stale(disk);
+    false
+}
+
+/// The writes' own signatures are kept beside their segments. Each pair has an old one and its replacement.
+fn mend_pasts(disk: &mut dyn Disk, pairs: &[[Signature; 2]]) {
+    let mut rows = Vec::new();
+    disk.each(Table::Pasts, &[], |key, mut row: Row| {
+        let mut has_changed = false;
+        for (proof, _) in &mut row {
+            if let Some(&[_, new]) = pairs.iter().find(|[old, _]| *old == proof.signature.bare) {
+                (proof.signature.bare, has_changed) = (new, true);
+            }
+        }
+        if has_changed {
+            rows.push((key.to_vec(), row));
+        }
+    });
+    rows.iter().for_each(|(key, row)| disk.save(Table::Pasts, key, row));
+}
