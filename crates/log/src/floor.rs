@@ -6,7 +6,7 @@ use floodline_context::rows::{Rows, decode, number_in};
 use floodline_context::trailing::Trailing;
 use floodline_context::version::{Position, Span, VersionVector};
 use floodline_disk::{Disk, Table};
-use floodline_record::{Record, RecordId, UpdateId};
+use floodline_record::{DeviceId, Record, RecordId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::{CoreRow, Cuts, Item, ItemRow, Log, Offset, Overlap, Segment, Writers, needing_advice};
@@ -28,6 +28,9 @@ pub struct Base {
     /// been would be in the log's frontier after each start, and so among the dependencies of the next write.
     #[serde(skip)]
     frontier: Option<VersionVector>,
+    /// Each device's writer in the last item that has been added since old writers were forgotten.
+    #[serde(skip)]
+    came_last: BTreeMap<DeviceId, Writer>,
 }
 
 /// The parts of a [`Base`] that earlier releases lacked. They are stored and sent after the rest.
@@ -75,6 +78,10 @@ impl Base {
             self.vector.raise(span.stream, span.last);
         }
         self.writers.heads.merge(&item_row.heads);
+        // Of several in one item, that with the lowest number is the only one at risk of being forgotten too soon.
+        let mut lasts = Vec::from_iter(item_row.heads.lasts());
+        lasts.sort_by_key(|last| std::cmp::Reverse(last.seq));
+        self.came_last.extend(lasts.into_iter().map(|last| (last.writer.device, last.writer)));
         self.early.extend(item_row.early);
     }
 }
@@ -104,9 +111,10 @@ impl Log {
 
     fn save_floor(&mut self, disk: &mut dyn Disk) {
         self.cuts.forget_below(&self.floor.cuts);
+        let came_last = std::mem::take(&mut self.floor.came_last);
         if let Some(own) = self.handheld {
             self.floor.cuts.forget_old(&mut self.cuts, &self.vector);
-            self.floor.writers.forget_old(&mut self.writers, own);
+            self.floor.writers.forget_old(&mut self.writers, own, &came_last);
         }
         self.floor.undercut.retain(|&record| !self.floor.writers.may_have(record));
         disk.save(Table::State, KEY, &(&self.floor, self.floor.trailer()));

@@ -4,8 +4,10 @@
 //! one writer of a device to the next, so one number for each device says which updates it can still be sure of.
 //! Of the rest it never guesses: it gives up its copy of their record, and a shelter sends another.
 
+use std::collections::BTreeMap;
+
 use floodline_context::version::{HighWaterMarks, Prefixes};
-use floodline_record::{DeviceId, UpdateId};
+use floodline_record::{DeviceId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 /// How many of each device's latest writers a handheld remembers below its floor.
@@ -46,11 +48,13 @@ impl Writers {
         self.horizons.merge(&other.horizons);
     }
 
-    /// Forgets all but each other device's latest writers, here and in `whole`, which includes these.
-    pub fn forget_old(&mut self, whole: &mut Self, own: DeviceId) {
+    /// Forgets all but each other device's latest writers, here and in `whole`, which includes these. Those are its writers
+    /// with the highest numbers, and the one that `came_last`, since a device that has lost its disk goes on from a low number.
+    pub fn forget_old(&mut self, whole: &mut Self, own: DeviceId, came_last: &BTreeMap<DeviceId, Writer>) {
         let mut lasts: Vec<_> = self.heads.lasts().collect();
         lasts.retain(|last| last.writer.device != own);
-        lasts.sort_by_key(|last| (last.writer.device, std::cmp::Reverse(last.seq)));
+        let came_earlier = |writer: Writer| came_last.get(&writer.device) != Some(&writer);
+        lasts.sort_by_key(|last| (last.writer.device, came_earlier(last.writer), std::cmp::Reverse(last.seq)));
         let devices = lasts.chunk_by(|one, next| one.writer.device == next.writer.device);
         let remembered = (REMEMBERED_IN_ALL / devices.clone().count().max(1)).clamp(2, REMEMBERED);
         let old: HighWaterMarks =

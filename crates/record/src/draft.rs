@@ -129,7 +129,11 @@ impl Draft {
             let spared = self.spared.get(*name);
             field.values.iter().map(|value| value.by).filter(move |by| spared.is_none_or(|it| !it.contains(by)))
         });
-        let unspared = BTreeSet::from_iter(unspared);
+        let is_replaced_somewhere = |by: &UpdateId| {
+            rewritten.iter().any(|(name, _)| self.spared.get(name).is_none_or(|spared| !spared.contains(by)))
+        };
+        let elsewhere = self.seen_elsewhere.iter().copied().filter(is_replaced_somewhere);
+        let unspared = BTreeSet::from_iter(unspared.chain(elsewhere));
         // A stand-in is old news, so a removal that its original had not seen may well have come after it.
         if let Some(seen) = seen.as_ref().filter(|_| actions.iter().any(|(field, _)| is_marker(field))) {
             replaces.retain(|by| seen.contains(by));

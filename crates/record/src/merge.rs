@@ -308,6 +308,12 @@ impl Record {
         if self.version.updates == 0 { Some(&[]) } else { self.editors.as_deref() }
     }
 
+    /// Each writer's last edit, unless some may have been dropped. A device's writers with higher numbers usually follow
+    /// those, but a device that has lost its disk goes on from a lower number, so nothing here is known to imply them.
+    pub fn every_last_edit(&self) -> Option<&[UpdateId]> {
+        self.last_edits().filter(|_| self.horizons().next().is_none())
+    }
+
     /// For each device with many writers, the edit below whose number it can no longer tell which edits it has.
     pub fn horizons(&self) -> impl Iterator<Item = UpdateId> + '_ {
         let devices = self.last_edits().unwrap_or_default().chunk_by(|a, b| a.writer.device == b.writer.device);
@@ -335,7 +341,7 @@ impl Record {
     /// The updates that, with the create, imply all the others in it. Nothing if it cannot name them all.
     pub fn newest(&self) -> Option<impl Iterator<Item = UpdateId>> {
         let valueless =
-            self.valueless.as_deref().filter(|_| !self.may_have_superseded()).or_else(|| self.last_edits())?;
+            self.valueless.as_deref().filter(|_| !self.may_have_superseded()).or_else(|| self.every_last_edit())?;
         Some(
             self.fields.values().flat_map(|field| &field.values).map(|value| value.by).chain(valueless.iter().copied()),
         )

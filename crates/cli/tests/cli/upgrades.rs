@@ -78,7 +78,8 @@ fn check_folders(format: u32) {
     for device in ["desk", "phone"] {
         let secrets =
             crate::secrets::Secrets::of(&fleet.site, device, &["Ruiz", "Haddad", "Church hall", "Tomas Berg"]);
-        assert!(["device.key", "fleet", "store.db"].iter().all(|name| secrets.found().contains(&name.to_string())));
+        let is_in_clear = |name: &&str| secrets.found().contains(&name.to_string());
+        assert!(format >= 15 || ["device.key", "fleet", "store.db"].iter().all(is_in_clear));
         fleet.site.shows(device, "verify", &["Sound"]);
         // The second start finds the migrations done.
         for signal in ["KILL", "TERM"] {
@@ -138,6 +139,43 @@ fn folders_of_format_13_open_whole() {
 #[test]
 fn folders_of_format_14_open_whole() {
     check_folders(14);
+}
+
+#[test]
+fn folders_of_format_15_open_whole() {
+    check_folders(15);
+}
+
+#[test]
+fn a_drive_of_format_15_is_taken_whole() {
+    check_drive(15);
+}
+
+#[test]
+fn a_laptop_and_a_phone_that_release_0_3_0_stranded_send_all_their_writes() {
+    let release = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases/stranded-15");
+    let (mut site, devices) = (Site::with(&["other,handheld,North"]), ["desk", "phone", "far"]);
+    for device in devices {
+        copy_files(&release.join(device), &site.path(&format!("devices/{device}")));
+        site.configure(device, "discovery = false");
+    }
+    site.tune(&["desk", "phone"], radio());
+    devices.iter().for_each(|device| _ = site.serve(device));
+    let [later, edited] = ["later", "edited"].map(|name| fs::read_to_string(release.join(name)).unwrap());
+    let assert_has_all = |site: &Site, device| {
+        later.lines().for_each(|id| until("a later sighting is whole", || site.has_whole(device, id)));
+        for id in edited.lines() {
+            let places = || values(&site.json(device, &format!("read {id}")), "place");
+            until("the edit is shown", || places().iter().map(|[value, _]| value).eq([&json!(9)]));
+        }
+        assert_eq!(site.json(device, "status")["forks"], json!([]));
+    };
+    assert_eq!((later.lines().count(), edited.lines().count()), (5, 2));
+    assert_has_all(&site, "desk");
+    site.plug_in("usb");
+    site.run("desk", "drive fill usb");
+    site.run("far", "drive take usb");
+    assert_has_all(&site, "far");
 }
 
 #[test]

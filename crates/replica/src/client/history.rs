@@ -106,6 +106,11 @@ impl History {
         self.shown.may_have(disk, id)
     }
 
+    /// Whether it has certainly shown the record without keeping it.
+    pub fn remembers_showing(&self, disk: &dyn Disk, id: RecordId) -> bool {
+        Shown::remembers(disk, id)
+    }
+
     /// Whether a disk that the device has lost may have shown the record.
     pub fn may_have_lost(&self, disk: &dyn Disk, id: RecordId) -> bool {
         self.shown.may_have_lost(disk, id)

@@ -19,6 +19,7 @@ mod pending;
 mod read;
 mod retries;
 pub(crate) mod rewritten;
+mod ring;
 mod sent_for;
 mod session;
 mod shown;

@@ -54,6 +54,50 @@ fn a_write_depends_on_a_bare_name_that_a_search_has_shown() {
 }
 
 #[test]
+fn a_past_has_an_amount_that_a_device_added_after_it_had_lost_its_disk() {
+    const GIVER: usize = 2;
+    const FAR: usize = 3;
+    let mut bed = Testbed::new(&[Shelter, Handheld, Handheld, Shelter]);
+    let water = bed.create(DESK, json!({"quantity": 1000}));
+    for _ in 0..13 {
+        bed.restart(GIVER, false);
+        bed.wait(Millis::minutes(1));
+        bed.edit(GIVER, water, json!({"add": {"quantity": -1}}));
+    }
+    [(GIVER, DESK), (DESK, FAR)].into_iter().for_each(|(from, to)| bed.meet(from, to));
+    bed.wipe(GIVER);
+    bed.edit(GIVER, water, json!({"add": {"quantity": -100}}));
+    [(GIVER, DESK), (PHONE, DESK)].into_iter().for_each(|(from, to)| bed.meet(from, to));
+    for reader in [DESK, PHONE] {
+        assert_eq!(bed.read(reader, water).unwrap().value("quantity"), Some(&json!(887)));
+        assert_eq!([DESK, FAR].map(|it| bed.devices[reader].history.seen().is_in(&bed.devices[it].log)), [true, false]);
+    }
+}
+
+#[test]
+fn a_phone_that_forgets_old_writers_keeps_the_one_that_a_wiped_device_writes_with() {
+    let mut bed = Testbed::new(&[Handheld, Handheld]);
+    for _ in 0..10 {
+        bed.restart(PHONE, false);
+        bed.wait(Millis::minutes(1));
+        bed.create(PHONE, json!({"name": "Ana Ruiz"}));
+    }
+    bed.meet(PHONE, 0);
+    bed.wipe(PHONE);
+    let since_the_wipe = bed.create(PHONE, json!({"name": "Bo Chen"}));
+    bed.meet(PHONE, 0);
+    for _ in 0..2 {
+        bed.create(0, json!({"name": "Cy Dunn"}));
+        bed.devices[0].seal_all();
+        let crate::Replica { log, cx, .. } = &mut bed.devices[0];
+        let offsets = Vec::from_iter(log.items_from(0).map(|(offset, _)| offset));
+        log.drop_segments(cx, &crate::testbed::released(&offsets));
+        assert!(log.writers().has_forgotten_any());
+        assert!(log.heads().has(since_the_wipe), "the wiped phone's next write could not be placed here");
+    }
+}
+
+#[test]
 fn a_link_that_a_phone_has_listed_is_in_its_past() {
     let mut bed = camp();
     let report = bed.create(DESK, json!({"name": "Ana Ruiz"}));

@@ -431,7 +431,7 @@ impl Replica {
         if self.cache.keeps(id) && id.writer.device != self.me.device && !self.is_read_only {
             super::unread::note_shown(&mut *self.cx.disk, &self.history, id);
         }
-        self.clients.shown_copies.note_texts(record, bodies);
+        self.clients.shown_copies.note_texts(bodies);
         self.presenter().record(latest, id, record, bodies, copy_of)
     }
 }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::forgotten::Forgotten;
 use super::old_answers;
+use super::ring::Ring;
 use crate::storage::rows::{Rows, decode, encode, fingerprint};
 
 /// Tells a retry from a different write that has the same key.
@@ -61,8 +62,6 @@ const FORGOTTEN: Forgotten =
 
 const RETIRED_KEY: &str = "that key was used long ago, and its write was made then: nothing was written now";
 
-/// How many keys have been put in the ring. It is kept with the ring, since a repair restarts the count of writes.
-const COUNT: &[u8] = b"count";
 const ORDER: &[u8] = b"order";
 /// The length of the key of a key's row. In a slot of the ring, the key's floor follows it.
 const ROW_BYTES: usize = 13;
@@ -89,7 +88,7 @@ impl Order {
 
 /// What a new key should begin with. It is above every key that this disk has had.
 pub fn key_prefix(disk: &dyn Disk) -> KeyPrefix {
-    let (count, order) = (disk.load::<u64>(Table::Retries, COUNT).unwrap_or_default(), Order::load(disk));
+    let (count, order) = (Ring::count(disk), Order::load(disk));
     // Damage may have taken the count.
     KeyPrefix::new(order.floor.max(count + order.ahead))
 }
@@ -182,21 +181,19 @@ impl Retries {
         may_be_forgotten.then_some(Refusal::KeyExpired)
     }
 
-    /// The keys are in a ring, whose length suits the disk.
     pub fn note(disk: &mut dyn Disk, key: &str, digests: WriteDigests, written: &Written) {
-        let length = (disk.capacity() / 8192).clamp(64, 1 << 20);
-        let count: u64 = disk.load(Table::Retries, COUNT).unwrap_or_default();
-        disk.save(Table::Retries, COUNT, &(count + 1));
+        let mut ring = Ring::load(disk);
+        let (count, slot) = (ring.count, ring.slot());
         let (floor, order) = (floor_above(key), Order::load(disk));
         if floor > count + 1 + order.ahead {
             disk.save(Table::Retries, ORDER, &Order { ahead: floor - (count + 1), ..order });
         }
-        let slot = [&b"n"[..], &((count % length) as u32).to_be_bytes()].concat();
         if let Some(oldest) = disk.get(Table::Retries, &slot) {
-            old_answers::keep(disk, &oldest[..ROW_BYTES.min(oldest.len())], count, length);
+            old_answers::keep(disk, &oldest[..ROW_BYTES.min(oldest.len())], &mut ring);
             Self::retire(disk, &oldest);
         }
         disk.put(Table::Retries, &slot, &[Self::row(key), encode(&floor)].concat());
+        ring.advance(disk);
         let mut answer = encode(&(written.record, written.update, &written.replaced, digests.of_changes));
         if !written.spared.is_empty() {
             answer.extend(encode(&written.spared));
@@ -260,6 +257,66 @@ mod tests {
         assert_eq!(Retries::recall(&disk, "slip 2000", digests(7)), Err(Refusal::KeyReused));
         assert_eq!(Retries::recall(&disk, "slip 2", digests(2)), Err(Refusal::KeyExpired));
         assert!(disk.bytes(Table::Retries) < 140_000, "the keys take {} bytes", disk.bytes(Table::Retries));
+    }
+
+    fn with_capacity(old: &MemoryDisk, capacity: u64) -> MemoryDisk {
+        let mut disk = MemoryDisk::new(capacity);
+        old.scan(Table::Retries, &[], &mut |key, value| {
+            disk.put(Table::Retries, key, value);
+            true
+        });
+        disk
+    }
+
+    fn note_slip(disk: &mut MemoryDisk, seq: u32) {
+        let id = UpdateId { seq, ..UpdateId::default() };
+        let written = Written { record: id, update: id, replaced: Vec::new(), spared: Spared::new(), retried: false };
+        Retries::note(disk, &format!("slip {seq}"), DIGESTS, &written);
+    }
+
+    fn assert_answers_the_latest(disk: &MemoryDisk, last: u32) {
+        for seq in (last.saturating_sub(4096).max(1)..=last).step_by(128) {
+            let answer = Retries::recall(disk, &format!("slip {seq}"), DIGESTS);
+            assert_eq!(answer.map(|it| it.map(|it| it.update.seq)), Ok(Some(seq)), "after {} later keys", last - seq);
+        }
+    }
+
+    #[test]
+    fn a_retry_gets_its_first_answer_however_the_capacity_has_changed() {
+        let (mut disk, mut last) = (small_disk(), 0);
+        for (megabytes, keys) in [(16, 6840), (64, 300), (20, 3000), (1, 2500), (3, 100), (200, 5000), (2, 4500)] {
+            disk = with_capacity(&disk, megabytes * 1_000_000);
+            for _ in 0..keys {
+                last += 1;
+                note_slip(&mut disk, last);
+                if last % 499 == 0 {
+                    assert_answers_the_latest(&disk, last);
+                }
+            }
+        }
+        assert!(disk.keys(Table::Retries, b"A").len() < 140, "old pages of answers stay");
+    }
+
+    #[test]
+    fn the_ring_and_the_pages_of_format_15_go_on_in_their_order() {
+        for (keys, megabytes) in [(100, 1), (128, 1), (1000, 1), (5000, 1), (5000, 16)] {
+            let mut disk = small_disk();
+            (1..=keys).for_each(|seq| note_slip(&mut disk, seq));
+            disk.save(Table::Retries, b"count", &u64::from(keys));
+            for key in disk.keys(Table::Retries, b"A") {
+                let (page, number) = (disk.get(Table::Retries, &key).unwrap(), crate::storage::rows::number_in(&key[1..]));
+                disk.delete(Table::Retries, &key);
+                disk.put(Table::Retries, &[b'A', ((number + 4) % 126) as u8], &page);
+            }
+            disk = with_capacity(&disk, megabytes << 20);
+            for last in keys + 1..keys + 6500 {
+                note_slip(&mut disk, last);
+                if last % 499 == 0 {
+                    assert_answers_the_latest(&disk, last);
+                }
+            }
+            assert!(disk.keys(Table::Retries, b"A").iter().all(|key| key.len() > 2));
+        }
     }
 
     #[test]

@@ -19,6 +19,8 @@ const DAMAGED: &[u8] = b"shown: damaged";
 const UNCOUNTED: &[u8] = b"uncounted in doubt";
 /// Earlier releases kept the number of restarts instead.
 const RESTARTS: &[u8] = b"restarts in doubt";
+/// Begins a row that has let go of some fingerprints. Its length would not tell that once the disk has grown.
+const OVERFLOWED: [u8; 4] = [0; 4];
 /// A copy that has not come in this long may never come.
 const COPY_DUE: Millis = Millis::hours(24);
 
@@ -41,7 +43,7 @@ impl Known {
 }
 
 /// Every record that this device has ever shown without keeping it, as fingerprints in 256 rows.
-/// A row that is full counts as having all of its records, which errs towards one dependency too many.
+/// A row that is full keeps its latest, and may have had any of its records, which errs towards one dependency too many.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Shown {
     count: u32,
@@ -90,20 +92,26 @@ impl Shown {
         self.incomplete && now - self.doubted + self.uncounted < COPY_DUE
     }
 
-    /// The row's key and contents, unless they stand for the record already.
-    fn row_without(disk: &dyn Disk, id: RecordId) -> Option<(Vec<u8>, Vec<[u8; 4]>)> {
+    /// The key and the contents of the record's row, and its fingerprint.
+    fn row_of(disk: &dyn Disk, id: RecordId) -> (Vec<u8>, Vec<[u8; 4]>, [u8; 4]) {
         let [row, a, b, c, d, ..] = fingerprint(&id);
         let key = [SHOWN, &[row]].concat();
-        let mut marks: Vec<[u8; 4]> = disk.load(Table::State, &key).unwrap_or_default();
-        let most = (disk.capacity() >> 17).max(4) as usize;
-        (marks.len() < most && !marks.contains(&[a, b, c, d])).then(|| {
-            marks.push([a, b, c, d]);
-            (key, marks)
-        })
+        let marks = disk.load(Table::State, &key).unwrap_or_default();
+        (key, marks, [a, b, c, d])
+    }
+
+    fn is_full(disk: &dyn Disk, marks: &[[u8; 4]]) -> bool {
+        marks.len() >= (disk.capacity() >> 17).max(4) as usize
+    }
+
+    pub fn remembers(disk: &dyn Disk, id: RecordId) -> bool {
+        let (_, marks, mark) = Self::row_of(disk, id);
+        marks.contains(&mark)
     }
 
     fn has(disk: &dyn Disk, id: RecordId) -> bool {
-        Self::row_without(disk, id).is_none()
+        let (_, marks, mark) = Self::row_of(disk, id);
+        Self::is_full(disk, &marks) || marks.first() == Some(&OVERFLOWED) || marks.contains(&mark)
     }
 
     pub fn may_have(&self, disk: &dyn Disk, id: RecordId) -> bool {
@@ -116,11 +124,18 @@ impl Shown {
     }
 
     pub fn add(&mut self, disk: &mut dyn Disk, id: RecordId) {
-        if let Some((key, marks)) = Self::row_without(disk, id) {
+        let (key, mut marks, mark) = Self::row_of(disk, id);
+        if marks.contains(&mark) {
+            return;
+        }
+        if Self::is_full(disk, &marks) {
+            marks.splice(..2, [OVERFLOWED]);
+        } else {
             self.count += 1;
-            disk.save(Table::State, &key, &marks);
             disk.save(Table::State, SHOWN_COUNT, self);
         }
+        marks.push(mark);
+        disk.save(Table::State, &key, &marks);
     }
 
     pub fn count(&self) -> u32 {
@@ -161,6 +176,7 @@ impl Shown {
 
 #[cfg(test)]
 mod tests {
+    use floodline_disk::MemoryDisk;
     use floodline_fleet::Role::Handheld;
     use floodline_record::UpdateId;
 
@@ -168,6 +184,17 @@ mod tests {
     use crate::client::NO_REQUEST;
     use crate::member::Pinning;
     use crate::testbed::Testbed;
+
+    #[test]
+    fn a_record_that_a_full_row_has_let_go_of_may_have_been_shown_however_the_disk_grows() {
+        let (mut small, mut large) = (MemoryDisk::new(1 << 19), MemoryDisk::new(1 << 26));
+        let (mut shown, ids) = (Shown::default(), (1..3000).map(|seq| UpdateId { seq, ..UpdateId::default() }));
+        ids.clone().for_each(|id| shown.add(&mut small, id));
+        for key in small.keys(Table::State, &[]) {
+            large.put(Table::State, &key, &small.get(Table::State, &key).unwrap());
+        }
+        assert!(ids.clone().all(|id| shown.may_have(&large, id)));
+    }
 
     #[test]
     fn quick_restarts_do_not_use_up_the_day_of_catching_up() {

@@ -30,8 +30,29 @@ pub(super) struct ShownCopies {
     writers: HighWaterMarks,
     /// The records whose last copy had no amounts.
     without_amounts: BTreeSet<RecordId>,
-    /// The updates with long values that have been shown, each with whether its body was too.
-    texts: BTreeMap<UpdateId, bool>,
+    /// The updates whose bodies have been shown.
+    texts: Recent,
+    /// The updates that had values in a whole copy, but no long one.
+    without_texts: Recent,
+}
+
+/// The updates that were added last: at least `MAX_REMEMBERED` of them, and at most twice as many.
+#[derive(Default)]
+struct Recent {
+    newer: BTreeSet<UpdateId>,
+    older: BTreeSet<UpdateId>,
+}
+
+impl Recent {
+    fn add(&mut self, update: UpdateId) {
+        if self.newer.insert(update) && self.newer.len() == MAX_REMEMBERED {
+            self.older = std::mem::take(&mut self.newer);
+        }
+    }
+
+    fn has(&self, update: UpdateId) -> bool {
+        self.newer.contains(&update) || self.older.contains(&update)
+    }
 }
 
 impl ShownCopies {
@@ -47,7 +68,13 @@ impl ShownCopies {
         } else {
             self.without_amounts.remove(&shown_copy.id);
         }
-        shown_copy.record.fields.values().flat_map(|field| &field.values).for_each(|value| self.writers.add(value.by));
+        let texts = shown_copy.record.bodies();
+        for value in shown_copy.record.fields.values().flat_map(|field| &field.values) {
+            self.writers.add(value.by);
+            if shown_copy.is_whole && !texts.contains_key(&value.by) {
+                self.without_texts.add(value.by);
+            }
+        }
         self.take(shown_copy.id);
         self.copies.push_front(shown_copy);
         let mut fields = 0;
@@ -75,21 +102,18 @@ impl ShownCopies {
         self.writers.has(update)
     }
 
+    /// A text that the device has forgotten showing counts as unread.
     pub fn have_shown_text(&self, update: UpdateId) -> bool {
-        self.texts.get(&update) == Some(&true)
+        self.texts.has(update)
     }
 
-    pub fn have_shown_only_summary(&self, update: UpdateId) -> bool {
-        self.texts.get(&update) == Some(&false)
+    /// Whether an update that was shown in a neighbour's copy is sure to have no text that is unread.
+    pub fn have_shown_whole(&self, update: UpdateId) -> bool {
+        self.texts.has(update) || self.without_texts.has(update)
     }
 
-    pub fn note_texts(&mut self, record: &Record, bodies: &BTreeMap<UpdateId, Body>) {
-        if self.texts.len() > MAX_REMEMBERED {
-            self.texts.clear();
-        }
-        for by in record.bodies().into_keys() {
-            *self.texts.entry(by).or_default() |= bodies.contains_key(&by);
-        }
+    pub fn note_texts(&mut self, bodies: &BTreeMap<UpdateId, Body>) {
+        bodies.keys().for_each(|&by| self.texts.add(by));
     }
 
     /// Keeps those of the copies that the reply shows, and returns their records.

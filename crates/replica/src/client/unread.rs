@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{Edit, RESTORED};
 use floodline_disk::{Disk, Table};
 use floodline_record::{
-    Body, Digest, Draft, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, Record, RecordId, Slot, Spared, UpdateId, Value,
+    Body, Digest, Draft, HEADLINE_FIELDS, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, Record, RecordId, Slot, Spared, UpdateId, Value,
     original_in,
 };
 
@@ -45,13 +45,14 @@ fn shown_key(id: RecordId) -> Vec<u8> {
     [&id.to_key()[..], b"!"].concat()
 }
 
-fn may_have_shown(disk: &dyn Disk, history: &History, id: RecordId) -> bool {
-    history.may_have_shown(disk, id) || disk.get(Table::CacheBodies, &shown_key(id)).is_some()
+/// A record that the device has forgotten showing counts as never shown.
+fn has_shown(disk: &dyn Disk, history: &History, id: RecordId) -> bool {
+    history.remembers_showing(disk, id) || disk.get(Table::CacheBodies, &shown_key(id)).is_some()
 }
 
 /// The device is showing a record that it keeps.
 pub(super) fn note_shown(disk: &mut dyn Disk, history: &History, id: RecordId) {
-    if !may_have_shown(disk, history, id) {
+    if !has_shown(disk, history, id) {
         disk.put(Table::CacheBodies, &shown_key(id), &[0]);
     }
 }
@@ -96,7 +97,7 @@ impl Unread<'_> {
             && draft.version.is_none()
             && !is_stocktake
             && !self.is_own(id)
-            && !may_have_shown(self.local.disk, self.history, id)
+            && !has_shown(self.local.disk, self.history, id)
     }
 
     /// The values that `draft` must not replace in `copy`. The hub has the bodies `at_hub`.
@@ -109,7 +110,7 @@ impl Unread<'_> {
         let is_clients = !draft.set.keys().any(|name| original_in(name).is_some() || name.starts_with(RESTORED));
         let values = fields.clone().flat_map(|(_, field)| &field.values);
         let short = values.filter(|it| is_clients && matches!(it.slot, Slot::Short(_))).map(|it| it.by);
-        let half_read = BTreeSet::from_iter(short.filter(|&by| self.shown_copies.have_shown_only_summary(by)));
+        let half_read = BTreeSet::from_iter(short.filter(|&by| !self.shown_copies.have_shown_text(by)));
         for (name, field) in fields.filter(|_| draft.seen.is_none() || !half_read.is_empty()) {
             let texts = texts_in(copy, [name]);
             let arrived = texts.iter().filter(|&(by, &digest)| at_hub.contains(by) || self.knows_text(id, *by, digest));
@@ -130,13 +131,28 @@ impl Unread<'_> {
                 spared.insert(name.clone(), writers.filter(|&by| originals.contains(&copy.original(by))).collect());
             }
         }
+        if is_clients {
+            self.spare_unknown_texts(draft, &mut spared);
+        }
         spared
+    }
+
+    /// With no copy, the device cannot tell which of an update's values were long. Those in a headline field hardly ever are.
+    fn spare_unknown_texts(&self, draft: &Draft, spared: &mut Spared) {
+        let names = Vec::from_iter(draft.set.keys().chain(&draft.unset));
+        let is_unknown = |&by: &UpdateId| names.len() > 1 && !self.is_own(by) && !self.shown_copies.have_shown_whole(by);
+        let unknown = BTreeSet::from_iter(draft.seen_elsewhere.iter().copied().filter(is_unknown));
+        for &name in names.iter().filter(|name| !unknown.is_empty() && !HEADLINE_FIELDS.contains(&name.as_str())) {
+            spared.entry(name.clone()).or_default().extend(&unknown);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use floodline_api::{Reply, Request};
     use floodline_fleet::Role::{Handheld, Shelter};
+    use floodline_record::UpdateId;
     use serde_json::json;
 
     use crate::Millis;
@@ -198,6 +214,75 @@ mod tests {
     #[test]
     fn an_edit_leaves_an_unread_text_though_it_replaces_the_status_that_came_with_it() {
         assert!(outlives_an_edit_of_both(true, false) && outlives_an_edit_of_both(true, true));
+    }
+
+    #[test]
+    fn a_text_that_was_pending_stays_unread_through_a_restart_though_it_has_arrived_since() {
+        for arrives in [false, true] {
+            let (mut bed, text) = (Testbed::new(&[Shelter, Handheld]), noise(1, 30_000));
+            let report = bed.create(PHONE, json!({"status": "missing", "text": text}));
+            bed.meet_until(PHONE, DESK, |devices| devices[DESK].log.heads().has(report));
+            assert_eq!(bed.read(DESK, report).unwrap().pending, ["text"]);
+            bed.restart(DESK, false);
+            if arrives {
+                bed.wait(Millis::minutes(1));
+                bed.meet(PHONE, DESK);
+            }
+            let edit = json!({"set": {"status": "reunited", "text": "Gone home"}, "seen": [report]});
+            assert_eq!(bed.edit(DESK, report, edit).spared, [("text".into(), [report].into())].into());
+        }
+    }
+
+    #[test]
+    fn a_long_list_changes_neither_what_was_read_nor_what_was_not() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let [read, unread] = [1, 2].map(|seed| {
+            let report = bed.create(PHONE, json!({"status": "missing", "text": noise(seed, 30_000)}));
+            bed.meet_until(PHONE, DESK, |devices| seed == 2 && devices[DESK].log.heads().has(report));
+            assert_eq!(bed.read(DESK, report).unwrap().pending.len(), seed - 1);
+            report
+        });
+        for _ in 0..8300 {
+            let create = serde_json::from_value(json!({"kind": "sighting", "fields": {"text": noise(3, 50)}})).unwrap();
+            bed.devices[DESK].create(create, &Default::default()).unwrap();
+        }
+        let mut list: floodline_api::List = serde_json::from_value(json!({"kind": "sighting", "limit": 100})).unwrap();
+        while let Reply::Listing(page) = bed.ask(DESK, Request::List(list.clone()))
+            && page.next.is_some()
+        {
+            list.after = page.next;
+        }
+        let edit = |report| json!({"set": {"status": "reunited", "text": "Gone home"}, "seen": [report]});
+        assert_eq!([read, unread].map(|report| bed.edit(DESK, report, edit(report)).spared.len()), [0, 1]);
+    }
+
+    #[test]
+    fn a_phone_that_no_longer_has_a_copy_leaves_a_text_that_it_has_only_listed() {
+        let mut bed = camp();
+        let report = bed.create(DESK, json!({"status": "missing", "text": noise(1, 300)}));
+        let plain = bed.create(DESK, json!({"status": "missing", "text": "At the mill"}));
+        bed.ask(PHONE, Request::List(serde_json::from_value(json!({"kind": "sighting", "limit": 9})).unwrap()));
+        bed.scatter();
+        let phone = &mut bed.devices[PHONE];
+        phone.cache.return_all_leases(&mut phone.cx, &mut phone.links);
+        let edited = [report, plain].map(|id| {
+            phone.clients.shown_copies.take(id);
+            let edit = json!({"set": {"status": "reunited", "text": "Gone home"}, "seen": [id]});
+            let written = phone.edit(id, serde_json::from_value(edit).unwrap(), &Default::default()).unwrap();
+            (written.replaced == [id], Vec::from_iter(written.spared.into_keys()))
+        });
+        assert_eq!(edited, [(true, vec!["text".into()]), (true, Vec::new())]);
+    }
+
+    #[test]
+    fn a_phone_that_has_shown_more_than_it_can_remember_replaces_values_only_in_what_it_remembers() {
+        let mut bed = camp();
+        bed.shrink_disk(PHONE, 2_000_000, 80);
+        let [shown, unshown] = [(); 2].map(|()| bed.create(DESK, json!({"status": "missing"})));
+        (1..20_000).for_each(|seq| bed.devices[PHONE].recorder().note_unkept(UpdateId { seq, ..UpdateId::default() }));
+        bed.read(PHONE, shown).unwrap();
+        let replaced = [shown, unshown].map(|id| bed.edit(PHONE, id, json!({"set": {"status": "alive"}})).replaced);
+        assert_eq!(replaced, [vec![shown], vec![]]);
     }
 
     #[test]

@@ -102,6 +102,9 @@ impl Replica {
         if copy.origin.is_some() && update.changes.iter().any(|it| it.absorbed == 0 && copy.may_have_amounts_for(it)) {
             // A stocktake may have absorbed amounts that cancel out. A ruling on it must be able to tell which.
             self.recorder().note_updates(copy.last_edits().map(|edits| edits.iter().copied()));
+            if copy.every_last_edit().is_none() {
+                self.recorder().note_version(update.record(), copy);
+            }
         }
     }
 
