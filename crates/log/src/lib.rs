@@ -61,7 +61,7 @@ pub use self::form::Form;
 pub use self::lane::Lane;
 pub use self::opening::{Opened, Opening};
 use self::outlines::Outlines;
-pub use self::resigning::resign_own_streams;
+pub use self::resigning::{records_in_malformed_segments, resign_own_streams};
 pub use self::segment::{Runs, Sealed, Segment};
 pub use self::signed_past::ShownChain;
 pub use self::signed_past::{SignedPast, WriterSignature};

@@ -4,13 +4,13 @@
 //! nor any later position of its stream, so the device may still change them. Every id and position stays as it is, because
 //! later writes depend on them under their writers' signatures. Only the note goes, and the hashes that follow from it change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_context::rows::{Rows, decode, encode};
 use floodline_context::version::{Position, Span};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Enrolment;
-use floodline_record::{Coder, Update, pack_adaptive, unpack, unpack_unchecked};
+use floodline_record::{Coder, RecordId, Update, pack_adaptive, unpack, unpack_unchecked};
 
 use super::{Chain, Entry, ItemRow, Proof, Runs, Sealed, StreamProof, Write};
 
@@ -90,6 +90,13 @@ fn resign_segment(row: &[u8], before: Chain, me: &Enrolment) -> Option<Resigned>
     let head = before.after(&sealed.needs, &heads);
     sealed.proof = Proof::of_positions(&me.secret, before, sealed.span.end(), head);
     Some((encode(&sealed), sealed.proof, head))
+}
+
+/// The records that are written to in those of this device's own segments that do not open until they are mended.
+pub fn records_in_malformed_segments(disk: &dyn Disk, me: &Enrolment) -> BTreeSet<RecordId> {
+    let segments = own_items(disk, me).into_iter().filter(|it| it.table == Table::Segments && it.may_be_malformed);
+    let packs = segments.filter_map(|it| disk.load::<Sealed>(it.table, &it.key)).filter(|it| unpack(&it.packed).is_err());
+    packs.filter_map(|it| unpack_unchecked(&it.packed).ok()).flatten().map(|update| update.record()).collect()
 }
 
 /// Mends this device's own streams until it has rewritten `most_bytes`, and returns whether it stopped for that reason.

@@ -52,7 +52,8 @@ fn drop_all_but_the_latest(disk: &mut dyn Disk, pages: u64) {
 pub(super) fn keep(disk: &mut dyn Disk, row: &[u8], ring: &mut Ring) {
     let wanted = (disk.capacity() / CAPACITY_AN_ANSWER).min(ANSWERED + 1).saturating_sub(ring.lap.into());
     let Some(answer) = (wanted > 0).then(|| disk.get(Table::Retries, row)).flatten() else { return };
-    let (key, is_new) = (page_key(ring.answers_kept / ANSWERS_A_PAGE), ring.answers_kept.is_multiple_of(ANSWERS_A_PAGE));
+    let (key, is_new) =
+        (page_key(ring.answers_kept / ANSWERS_A_PAGE), ring.answers_kept.is_multiple_of(ANSWERS_A_PAGE));
     if is_new {
         // The last page of format 15 need not be full.
         drop_all_but_the_latest(disk, wanted.div_ceil(ANSWERS_A_PAGE) + 1);

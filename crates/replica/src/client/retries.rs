@@ -304,7 +304,8 @@ mod tests {
             (1..=keys).for_each(|seq| note_slip(&mut disk, seq));
             disk.save(Table::Retries, b"count", &u64::from(keys));
             for key in disk.keys(Table::Retries, b"A") {
-                let (page, number) = (disk.get(Table::Retries, &key).unwrap(), crate::storage::rows::number_in(&key[1..]));
+                let (page, number) =
+                    (disk.get(Table::Retries, &key).unwrap(), crate::storage::rows::number_in(&key[1..]));
                 disk.delete(Table::Retries, &key);
                 disk.put(Table::Retries, &[b'A', ((number + 4) % 126) as u8], &page);
             }

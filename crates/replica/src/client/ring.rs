@@ -64,6 +64,6 @@ impl Ring {
         if self.next >= wanted_length(disk) {
             (self.lap, self.next) = (self.next, 0);
         }
-        disk.save(Table::Retries, KEY, &(self.count + 1, self));
+        disk.save(Table::Retries, KEY, &(self.count + 1, Trailing(Some(self))));
     }
 }

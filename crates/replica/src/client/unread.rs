@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{Edit, RESTORED};
 use floodline_disk::{Disk, Table};
 use floodline_record::{
-    Body, Digest, Draft, HEADLINE_FIELDS, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, Record, RecordId, Slot, Spared, UpdateId, Value,
-    original_in,
+    Body, Digest, Draft, HEADLINE_FIELDS, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, Record, RecordId, Slot, Spared,
+    UpdateId, Value, original_in,
 };
 
 use super::read::own_body;
@@ -140,7 +140,8 @@ impl Unread<'_> {
     /// With no copy, the device cannot tell which of an update's values were long. Those in a headline field hardly ever are.
     fn spare_unknown_texts(&self, draft: &Draft, spared: &mut Spared) {
         let names = Vec::from_iter(draft.set.keys().chain(&draft.unset));
-        let is_unknown = |&by: &UpdateId| names.len() > 1 && !self.is_own(by) && !self.shown_copies.have_shown_whole(by);
+        let is_unknown =
+            |&by: &UpdateId| names.len() > 1 && !self.is_own(by) && !self.shown_copies.have_shown_whole(by);
         let unknown = BTreeSet::from_iter(draft.seen_elsewhere.iter().copied().filter(is_unknown));
         for &name in names.iter().filter(|name| !unknown.is_empty() && !HEADLINE_FIELDS.contains(&name.as_str())) {
             spared.entry(name.clone()).or_default().extend(&unknown);

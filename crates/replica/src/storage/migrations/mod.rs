@@ -30,6 +30,7 @@ use floodline_fleet::{Claims, Enrolment};
 
 use self::Step::{InParts, Signing, Whole};
 use self::derived::{CURRENT, Derivation};
+pub(crate) use self::repeated_notes::records_missed_by_caches;
 pub(crate) use self::unmarked_stand_ins::LateMarker;
 pub(crate) use self::unmarked_stand_ins::check_not_written_again;
 use crate::storage::rows::Rows;

@@ -6,17 +6,29 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::{Enrolment, Signature};
+use floodline_fleet::{Enrolment, Role, Signature};
+use floodline_record::RecordId;
 
 use super::{PARTS_OF_A_DISK, derived};
+use crate::Millis;
 use crate::hub::Waiting;
+use crate::index::Index;
 use crate::log::write_proofs::Row;
-use crate::log::{Handed, resign_own_streams};
+use crate::log::{Handed, Log, records_in_malformed_segments, resign_own_streams};
 use crate::member::Parity;
 use crate::storage::rows::{Rows, number_in};
+
+/// Lists the records that were written to in a segment which the device could not open.
+const UNREAD: &[u8] = b"unread in own segments";
+
+/// While it could not open a segment, the device left that segment's updates out of its index, and out of what it sent to
+/// bring a member's cache up to date. So as a hub it sends each member a new copy of those of these records that it keeps.
+pub(crate) fn records_missed_by_caches(disk: &dyn Disk) -> BTreeSet<RecordId> {
+    disk.load(Table::State, UNREAD).unwrap_or_default()
+}
 
 /// The outbox is mended last, since its rows are what says that there is work left.
 pub(super) fn drop_repeated_notes(disk: &mut dyn Disk, me: &Enrolment) -> bool {
@@ -26,6 +38,11 @@ pub(super) fn drop_repeated_notes(disk: &mut dyn Disk, me: &Enrolment) -> bool {
     });
     if mended.is_empty() {
         return false;
+    }
+    let mut unread = records_missed_by_caches(disk);
+    unread.append(&mut records_in_malformed_segments(disk, me));
+    if !unread.is_empty() {
+        disk.save(Table::State, UNREAD, &unread);
     }
     let most_bytes = disk.capacity() / PARTS_OF_A_DISK;
     if resign_own_streams(disk, me, most_bytes) {
@@ -44,7 +61,12 @@ pub(super) fn drop_repeated_notes(disk: &mut dyn Disk, me: &Enrolment) -> bool {
         let handed = Handed { write, ..handed };
         parity.around_a_change(disk, number, |disk| disk.save(Table::Outbox, &number.to_be_bytes(), &handed));
     }
-    // The index may lack the updates of a segment that the device could not open.
+    let me = &me.certificate.claims;
+    if me.role != Role::Shelter && !unread.is_empty() {
+        // Only a shelter's log is sure to have all that it takes to make those records again.
+        let log = Log::open(disk);
+        Index::open(disk, &log, me.role, me.device).forget(disk, &log, &unread, Millis(0));
+    }
     derived::mark_stale(disk);
     false
 }

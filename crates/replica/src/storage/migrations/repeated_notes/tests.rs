@@ -154,3 +154,44 @@ fn a_hub_holds_back_the_writes_that_follow_a_members_bad_one_and_places_them_whe
     upgrade(&mut bed);
     assert_all_arrive(&mut bed, ana, &later);
 }
+
+#[test]
+fn a_member_whose_cache_a_stranded_hub_took_past_its_bad_segment_is_sent_new_copies() {
+    const PHONE: usize = 1;
+    let mut bed = Testbed::new(&[Shelter, Handheld]);
+    bed.gather();
+    bed.wait(Millis::minutes(1));
+    let ana = bed.create(PHONE, json!({"name": "Ana Ruiz", "place": 7}));
+    let rice = bed.create(PHONE, json!({"quantity": 100}));
+    bed.wait(Millis::seconds(10));
+    bed.scatter();
+    strand(&mut bed, ana);
+    bed.edit(WRITER, rice, json!({"add": {"quantity": -30}}));
+    bed.devices[WRITER].seal_all();
+    let quantity = |bed: &mut Testbed| bed.read(PHONE, rice).unwrap().value("quantity").cloned();
+    // A member that keeps no log never sees the segment.
+    let [hub, phone] = &mut bed.devices[..] else { panic!("not two devices") };
+    let (vector, heads) = (&phone.cache.cut.vector, phone.cache.cut.heads.clone());
+    let refresh = crate::hub::refresh_from(&hub.log, &hub.log_holes, hub.me.device, vector, heads);
+    phone.cache.refresh(&mut *phone.cx.disk, refresh);
+    assert_eq!(quantity(&mut bed), Some(json!(100)));
+
+    upgrade(&mut bed);
+    bed.gather();
+    bed.wait(Millis::minutes(1));
+    assert_eq!(quantity(&mut bed), Some(json!(70)));
+}
+
+#[test]
+fn the_keepers_of_a_stranded_hub_leave_it_and_elect_another() {
+    let mut bed = Testbed::new(&[Shelter, Handheld, Handheld, Handheld]);
+    bed.gather();
+    bed.wait(Millis::minutes(1));
+    let ana = bed.create(WRITER, json!({"name": "Ana Ruiz", "place": 7}));
+    strand(&mut bed, ana);
+    let has_elected = |_| {
+        bed.wait(Millis::seconds(1));
+        bed.devices[1..].iter().any(|phone| phone.duty.is_sequencing())
+    };
+    assert!((0..300).any(has_elected));
+}
