@@ -95,7 +95,8 @@ fn resign_segment(row: &[u8], before: Chain, me: &Enrolment) -> Option<Resigned>
 /// The records that are written to in those of this device's own segments that do not open until they are mended.
 pub fn records_in_malformed_segments(disk: &dyn Disk, me: &Enrolment) -> BTreeSet<RecordId> {
     let segments = own_items(disk, me).into_iter().filter(|it| it.table == Table::Segments && it.may_be_malformed);
-    let packs = segments.filter_map(|it| disk.load::<Sealed>(it.table, &it.key)).filter(|it| unpack(&it.packed).is_err());
+    let packs =
+        segments.filter_map(|it| disk.load::<Sealed>(it.table, &it.key)).filter(|it| unpack(&it.packed).is_err());
     packs.filter_map(|it| unpack_unchecked(&it.packed).ok()).flatten().map(|update| update.record()).collect()
 }
 

@@ -334,7 +334,8 @@ impl Replica {
     pub(crate) fn read_inbox(&mut self, inbox: &mut Inbox) -> Result<bool, Fault> {
         let (id, others) = (inbox.link, self.inboxes.len());
         self.rounds.stir(self.cx.now, id);
-        self.verify_some(id).or_else(|fault| self.exchanges.skip_item(id, self.links.unless_hub_is_stranded(id, fault)?))?;
+        self.verify_some(id)
+            .or_else(|fault| self.exchanges.skip_item(id, self.links.unless_hub_is_stranded(id, fault)?))?;
         while !self.exchanges.is_verifying(id) && self.inboxes.len() == others {
             match inbox.events.next().filter(|_| self.links.contains_key(&id)) {
                 None => return Ok(false),
@@ -383,7 +384,9 @@ impl Replica {
             Message::Tunnel(_) if is_handover => Err(Fault::OutOfTurn),
             // The dialler of a thin link opens its exchange before it hears that this disk takes no writes.
             Message::Exchange(_) if is_handover && self.links.class(id).is_some() => Ok(()),
-            Message::Exchange(message) => self.trade(id, message).or_else(|fault| self.exchanges.skip_item(id, self.links.unless_hub_is_stranded(id, fault)?)),
+            Message::Exchange(message) => self
+                .trade(id, message)
+                .or_else(|fault| self.exchanges.skip_item(id, self.links.unless_hub_is_stranded(id, fault)?)),
             Message::Copying(message) => self.take_copying(id, message),
             Message::ToHub(message) => self.serve(id, message),
             Message::ToMember(message) if self.links.upstream == Some(id) => self.heed(message),

@@ -172,7 +172,7 @@ fn a_member_whose_cache_a_stranded_hub_took_past_its_bad_segment_is_sent_new_cop
     // A member that keeps no log never sees the segment.
     let [hub, phone] = &mut bed.devices[..] else { panic!("not two devices") };
     let (vector, heads) = (&phone.cache.cut.vector, phone.cache.cut.heads.clone());
-    let refresh = crate::hub::refresh_from(&hub.log, &hub.log_holes, hub.me.device, vector, heads);
+    let refresh = crate::hub::subscription::refresh_from(&hub.log, &hub.log_holes, hub.me.device, vector, heads);
     phone.cache.refresh(&mut *phone.cx.disk, refresh);
     assert_eq!(quantity(&mut bed), Some(json!(100)));
 
