@@ -170,7 +170,7 @@ fn a_laptop_and_a_phone_that_release_0_3_0_stranded_send_all_their_writes() {
             let places = || values(&site.json(device, &format!("read {id}")), "place");
             until("the edit is shown", || places().iter().map(|[value, _]| value).eq([&json!(9)]));
         }
-        assert_eq!(site.json(device, "status")["forks"], json!([]));
+        assert_eq!(site.json(device, "status").get("forks"), None);
     };
     assert_eq!((later.lines().count(), edited.lines().count()), (5, 2));
     assert_has_all(&site, "desk");
