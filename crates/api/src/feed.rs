@@ -28,8 +28,8 @@ pub struct ChangedRecords {
     pub cursor: String,
     /// Further changes are already waiting.
     pub more: bool,
-    /// How many positions of the log the cursor had passed that this shelter lacks, as after a restore or a repair. If
-    /// this is not 0, the follower may have later versions than the shelter. The new cursor is before those positions,
-    /// so their records come again if they return.
+    /// How many positions of the log and erasures the cursor had passed that this shelter lacks, as after a restore or a
+    /// repair. If this is not 0, the follower may have later versions than the shelter. Their records come again if they
+    /// return, and every record comes again if they may be gone for good.
     pub rewound: u64,
 }

@@ -122,7 +122,8 @@ pub struct Written {
     /// the updates in `seen` that it knows itself to have shown.
     #[schema(value_type = Vec<Id>)]
     pub replaced: Vec<UpdateId>,
-    /// By field, those of `replaced` whose values stay there, because they are texts that have not reached this device.
+    /// By field, the updates whose texts stay there, because this device does not know them to have been read.
+    /// Such an update is in `replaced` too if the write took its place in another field.
     #[serde(default)]
     #[schema(value_type = std::collections::BTreeMap<String, Vec<Id>>)]
     pub spared: floodline_record::Spared,

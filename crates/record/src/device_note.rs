@@ -3,10 +3,10 @@
 //! A note on a client's field is named after that field. Names that begin with `~` are the device's alone: they hold
 //! [extensions](crate::Extension) and the list of [spared](crate::Spared) values.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::update::{check_size, is_field_name};
-use crate::{Action, Body, Change, Extension, Json, Update};
+use crate::update::{MAX_REPLACED, check_size, is_field_name};
+use crate::{Action, Body, Change, Extension, Json, Record, Update};
 
 /// Ends the name of a field that the writer's device has added to an edit. Clients can neither write nor read one.
 pub const DEVICE_NOTE: &str = "/~device";
@@ -55,6 +55,26 @@ impl Update {
         }
     }
 
+    /// Has a new edit of `copy` also replace the earlier notes under its own notes' names, whose values have gone.
+    ///
+    /// An edit that needs no note leaves the last one in place, and no later edit would name that note's update, so notes
+    /// would pile up. This does nothing unless the edit names every value in its fields: only then is each of those notes
+    /// sure to be in its past, and no value is lost by naming the note's update.
+    pub fn replace_stale_notes(&mut self, copy: &Record) {
+        let (notes, fields): (Vec<_>, Vec<_>) = self.rewritten_fields().partition(|name| is_device_note(name));
+        let writers_in = |names: Vec<&str>| {
+            let values = names.into_iter().filter_map(|name| copy.fields.get(name)).flat_map(|field| &field.values);
+            BTreeSet::from_iter(values.map(|value| value.by))
+        };
+        let stale = writers_in(notes.into_iter().filter(|name| !name.starts_with('~')).collect());
+        let mut replaces = BTreeSet::from_iter(self.replaces.iter().copied());
+        if !stale.is_subset(&replaces) && writers_in(fields).is_subset(&replaces) {
+            let room = MAX_REPLACED.saturating_sub(replaces.len());
+            replaces.extend(stale.into_iter().take(room));
+            self.replaces = replaces.into_iter().collect();
+        }
+    }
+
     /// Release 0.3.0 could sign an update with two notes under one name, which no other device takes. This is that
     /// update with only the first of each. Nothing if no name is repeated, or if the update has some other fault.
     pub fn without_repeated_notes(&self) -> Option<Self> {
@@ -71,7 +91,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::{Draft, Record, Target, Timestamp, UpdateId};
+    use crate::{Draft, Target, Timestamp, UpdateId};
 
     fn edit_of_place() -> Update {
         let draft = Draft { set: [("place".into(), json!(9))].into(), ..Draft::default() };

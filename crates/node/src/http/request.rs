@@ -95,6 +95,15 @@ impl Client {
         handle.in_turn(asking).await.map_err(|cause| Problem::new(StatusCode::TOO_MANY_REQUESTS, "busy", cause))?
     }
 
+    /// The status, without the names that have been searched for unless the client `may_read` records.
+    pub async fn ask_status(self, may_read: bool) -> Outcome {
+        let (Reply::Status(mut status), session) = self.reply(Request::Status).await? else {
+            unreachable!("a request for the status is answered with it")
+        };
+        status.unanswered_searches.retain(|_| may_read);
+        Ok(answer(status, session))
+    }
+
     async fn ask_now(self, request: Request) -> Outcome {
         let (reply, session) = self.reply(request).await?;
         Ok(match reply {

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use axum::Router;
+use axum::{Extension, Router};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use floodline_api::schema::{Entries, Entry, Id, KindName};
 use floodline_api::{
     ChangedRecords, Confirm, Create, DeviceId, Edit, EntryId, Erase, Erasure, ErasureId, ErasureRuling, Erasures,
-    Follow, Found, Kind, Links, List, Listing, Locate, Marks, Overview, Reading, RecordId, Request, Search, Status,
+    Follow, Found, Kind, Links, List, Listing, Locate, Marks, Overview, Permission, Reading, RecordId, Request, Search, Status,
     Stranded, Undo, UpdateId, Written,
 };
 use serde::Deserialize;
@@ -17,7 +17,7 @@ use utoipa::{IntoParams, OpenApi, ToSchema};
 
 use super::reply::{Answer, Done, Outcome, Problem, StageNow, answer};
 use super::request::{Body, Client, IgnoredBody, Path, Query};
-use crate::{Handle, Invitation, InviteError};
+use crate::{Bearer, Handle, Invitation, InviteError};
 
 pub fn v1() -> Router<Handle> {
     let lost_way = |status| async move { Problem::new(status, "no_such_route", "no such route: see /openapi.json") };
@@ -280,6 +280,6 @@ async fn locate(client: Client, Body(locate): Body<Locate>) -> Outcome {
 
 /// Ask how the device is doing
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Answer<Status>)))]
-async fn status(client: Client) -> Outcome {
-    client.ask(Request::Status).await
+async fn status(admitted: Option<Extension<(Bearer, Permission)>>, client: Client) -> Outcome {
+    client.ask_status(admitted.is_none_or(|Extension((bearer, _))| bearer.scope.allows(Permission::Read))).await
 }

@@ -160,6 +160,20 @@ mod tests {
     }
 
     #[test]
+    fn the_notes_of_values_that_have_been_replaced_do_not_pile_up() {
+        let mut bed = Testbed::new(&[Shelter, Shelter]);
+        let ana = bed.create(0, json!({ "name": "Ana Ruiz", "status": "injured", "place": "The ford" }));
+        for _ in 0..20 {
+            let both = bed.edit(0, ana, json!({ "set": { "status": "injured", "place": "Ward" } })).update;
+            assert_eq!(bed.edit(0, ana, json!({ "set": { "status": "alive" } })).replaced, [both]);
+        }
+        bed.meet(0, 1);
+        let [ours, theirs] = [0, 1].map(|device| bed.devices[device].local().own_copy(ana).unwrap());
+        assert_eq!(ours.fields.values().map(|field| field.values.len()).max(), Some(1));
+        assert_eq!(ours, theirs);
+    }
+
+    #[test]
     fn a_client_cannot_write_a_field_that_would_be_hidden() {
         let create =
             json!({ "kind": "person", "fields": { note_on(RecordId::default(), STATUS).unwrap().as_str(): 1 } });

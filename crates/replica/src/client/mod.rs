@@ -31,6 +31,7 @@ mod status;
 #[cfg(test)]
 mod stocktake_tests;
 mod stranded;
+mod told;
 pub(crate) mod unread;
 mod values;
 mod view;
@@ -65,6 +66,7 @@ use crate::encounters::overview::Sources;
 use crate::encounters::positions::Positions;
 use crate::erasure::{Clerk, Screen};
 use crate::gossip::state::Topic;
+use crate::hub::questions::sources_of;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
 use crate::member::{Cache, ReleasedSubjects, Settled, Subjects, recovery};
@@ -387,8 +389,10 @@ impl Replica {
             Request::Changes(follow) => self.changes(&follow).map(Reply::Changes),
             Request::List(list) => self.list(&list, answer).map(Reply::Listing),
             Request::Links(entries) => {
-                if let Answer::Links(_, sources) = &answer {
-                    self.recorder().note_updates(Some(sources.iter().copied()));
+                if let Answer::Links(links, sources) = &answer {
+                    // A shelter has answered itself.
+                    let own = (!self.has_cache()).then(|| sources_of(&*self.cx.disk, &self.log, links));
+                    self.recorder().note_updates(Some(sources.iter().copied().chain(own.into_iter().flatten())));
                 }
                 let mut links = self.local().links(&entries, answer);
                 links.cut_short |= self.withholding().is_rolled_back();

@@ -98,6 +98,66 @@ fn a_phone_that_forgets_old_writers_keeps_the_one_that_a_wiped_device_writes_wit
 }
 
 #[test]
+fn a_stocktake_from_a_read_at_a_device_that_is_ahead_is_refused() {
+    let mut bed = Testbed::new(&[Shelter, Shelter]);
+    let create = serde_json::from_value(json!({"kind": "supply", "fields": {"quantity": 100}})).unwrap();
+    let Reply::Written(rice) = bed.ask(0, Request::Create(create)) else { panic!("not a write") };
+    bed.meet(0, 1);
+    bed.edit(0, rice.record, json!({"add": {"quantity": -30}}));
+    let version = bed.read(0, rice.record).unwrap().version;
+    let edit = json!({"set": {"quantity": 65}, "seen": [rice.record], "version": version});
+    let stocktake = Request::Edit(rice.record, serde_json::from_value(edit).unwrap());
+    assert!(bed.try_to_ask(1, stocktake.clone()).is_err(), "the hand-out would be taken off the new count");
+    bed.meet(0, 1);
+    bed.ask(1, stocktake);
+    assert_eq!(bed.read(1, rice.record).unwrap().value("quantity"), Some(&json!(65)));
+}
+
+#[test]
+fn an_own_text_that_a_phone_has_lost_is_not_listed_as_a_removal() {
+    let mut bed = Testbed::new(&[Shelter, Handheld]);
+    let draft = floodline_record::Draft { set: [("text".into(), crate::testbed::noise(1, 300))].into(), ..Default::default() };
+    let (id, mut record) = (bed.create(DESK, json!({"name": "Ana Ruiz"})), floodline_record::Record::default());
+    let (update, _) = draft.into_update(id, Default::default(), floodline_record::Target::Edit(id), &record).unwrap();
+    record.apply(&update);
+    assert_eq!(super::values::as_edit(&bed.devices[PHONE].membership, &record, &Default::default()), Default::default());
+}
+
+#[test]
+fn a_phone_counts_its_amounts_once_though_its_hub_has_forgotten_their_writers() {
+    let mut bed = Testbed::new(&[Shelter, Handheld]);
+    let rice = bed.create(PHONE, json!({"quantity": 100}));
+    bed.meet(PHONE, DESK);
+    let hand_outs = [(); 3].map(|()| {
+        // It has no hub yet, not even itself.
+        bed.restart(PHONE, false);
+        let edit = serde_json::from_value(json!({"add": {"quantity": -10}})).unwrap();
+        bed.devices[PHONE].edit(rice, edit, &Default::default()).unwrap().update
+    });
+    let phone = &mut bed.devices[PHONE];
+    let refresh = crate::link::message::Refresh {
+        updates: phone.outbox.beyond().cloned().map(std::sync::Arc::new).collect(),
+        heads: [(hand_outs[2].writer, hand_outs[2].seq)].into_iter().collect(),
+        frontier: phone.cache.cut.frontier.clone(),
+        ..Default::default()
+    };
+    assert_eq!(refresh.updates.len(), 3);
+    phone.subscribed = true;
+    phone.heed(ToMember::Refresh(refresh.into())).unwrap();
+    assert_eq!((phone.local().own_copy(rice).unwrap().fields["quantity"].added, phone.outbox.beyond().count()), (-30, 0));
+}
+
+#[test]
+fn a_link_that_a_shelter_has_listed_is_in_its_past() {
+    let mut bed = camp();
+    let report = bed.create(PHONE, json!({"name": "Ana Ruiz"}));
+    let sighting = create_about(&mut bed, PHONE, report);
+    bed.wait(Millis::seconds(10));
+    bed.ask(DESK, Request::Links(vec![report.into()]));
+    assert!(bed.devices[DESK].history.seen().updates.has(sighting));
+}
+
+#[test]
 fn a_link_that_a_phone_has_listed_is_in_its_past() {
     let mut bed = camp();
     let report = bed.create(DESK, json!({"name": "Ana Ruiz"}));

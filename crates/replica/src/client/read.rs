@@ -10,7 +10,7 @@ use floodline_disk::Disk;
 use floodline_names::{Likeness, Mention, NameList};
 use floodline_record::{Action, Body, Change, DeviceId, Digest, Record, RecordId, Update, UpdateId, is_note};
 
-use super::feed::Cursor;
+use super::feed::{Cursor, Page};
 use super::news::Latest;
 use super::{pending, values, view};
 use crate::Replica;
@@ -370,20 +370,16 @@ impl Replica {
         if self.has_cache() {
             return Err(Refusal::NotAShelter);
         }
-        let fleet = self.enrolment.fleet.root;
         let mut cursor = match &follow.cursor {
-            Some(cursor) => Cursor::parse(cursor, &fleet)?,
-            None if follow.from_now => Cursor::at_end_of(&self.log),
-            None => Cursor::default(),
+            Some(cursor) => Cursor::parse(cursor, &self.membership)?,
+            None if follow.from_now => Cursor::after(self.log.vector().clone(), &self.membership),
+            None => Cursor::after(Default::default(), &self.membership),
         };
         if self.withholding().is_rolled_back() {
             return Err(Refusal::CatchingUp);
         }
-        let (rewound, limit) = (cursor.rewind_to(&self.log), follow.limit.unwrap_or(USUAL_CHANGES));
-        let (mut ids, mut listed) =
-            (cursor.advance(&*self.cx.disk, &self.log, limit.clamp(1, MAX_RESULTS))?, BTreeSet::new());
-        ids.extend(crate::erasure::Clerk(self.presenter()).changed_since(&mut cursor.erasures));
-        ids.retain(|&id| listed.insert(id));
+        let limit = follow.limit.unwrap_or(USUAL_CHANGES).clamp(1, MAX_RESULTS);
+        let Page { records: ids, rewound } = cursor.turn_page(self.presenter(), limit)?;
         // The cursor must not pass a record that cannot be shown yet.
         let copies = ids.into_iter().map(|id| Some((id, self.choose(id, None)?.0)));
         let copies = Option::<Vec<_>>::from_iter(copies).ok_or(Refusal::CatchingUp)?;
@@ -393,8 +389,8 @@ impl Replica {
         Ok(ChangedRecords {
             records,
             erased: Vec::new(),
-            cursor: cursor.text(&fleet),
             more: !cursor.is_at_end_of(&self.log),
+            cursor: cursor.into_text(&self.membership),
             rewound,
         })
     }

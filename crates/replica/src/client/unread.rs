@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, RESTORED};
+use floodline_api::{Edit, GUEST, KEPT, RESTORED};
 use floodline_disk::{Disk, Table};
 use floodline_record::{
     Body, Digest, Draft, HEADLINE_FIELDS, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, Record, RecordId, Slot, Spared,
-    UpdateId, Value, original_in,
+    Update, UpdateId, Value, original_in,
 };
 
 use super::read::own_body;
@@ -28,6 +28,22 @@ pub(super) struct Unread<'a> {
 pub(super) fn overwritten_fields(edit: &Edit) -> Vec<String> {
     let fields = edit.set.keys().chain(&edit.unset).chain(edit.keep.keys());
     fields.filter(|name| edit.seen.is_none() && name.len() <= MAX_FIELD_NAME_BYTES).take(MAX_FIELDS).cloned().collect()
+}
+
+/// The fields that an edit sets or unsets, but for the notes that date a value which settles a dispute.
+fn rewritten_fields(draft: &Draft) -> impl Iterator<Item = &String> {
+    draft.set.keys().chain(&draft.unset).chain(draft.keep.keys()).filter(|name| !name.starts_with(KEPT))
+}
+
+/// What a reply lists as spared: the exceptions that the edit itself lists, and each text that it `leaves` in `copy`.
+pub(super) fn spared_texts(update: &Update, copy: &Record, leaves: Spared) -> Spared {
+    let mut spared = update.spared();
+    for (name, writers) in leaves {
+        for by in texts_in(copy, [&name]).into_keys().filter(|by| writers.contains(by)) {
+            spared.entry(name.clone()).or_default().insert(by);
+        }
+    }
+    spared
 }
 
 /// The bodies that the values of those fields need.
@@ -92,7 +108,11 @@ impl Unread<'_> {
     /// it would be taken off again.
     fn is_blind(&self, id: RecordId, copy: &Record, draft: &Draft) -> bool {
         let is_supply = copy.origin.is_some_and(|origin| origin.kind == Kind::Supply);
-        let is_stocktake = !draft.keep.is_empty() || draft.recounted().any(|it| is_supply || copy.has_amounts_in(it));
+        let is_count = |name: &str| {
+            let holds_a_number = copy.fields.get(name).is_some_and(|it| it.values.iter().any(|value| it.count(value).is_some()));
+            copy.has_amounts_in(name) || (is_supply && (draft.set.contains_key(name) || holds_a_number))
+        };
+        let is_stocktake = !draft.keep.is_empty() || draft.recounted().any(is_count);
         self.local.has_cache()
             && draft.version.is_none()
             && !is_stocktake
@@ -115,10 +135,16 @@ impl Unread<'_> {
         // `seen` has no fields. It may name an update for a short value that was read beside a text that had not come.
         // Naming it in an edit of the text alone replaces that, as do a stand-in and an undoing.
         let is_clients = !draft.set.keys().any(|name| original_in(name).is_some() || name.starts_with(RESTORED));
+        let is_of_one_field = rewritten_fields(draft).count() == 1;
         let values = fields.clone().flat_map(|(_, field)| &field.values);
-        let short = values.filter(|it| is_clients && matches!(it.slot, Slot::Short(_))).map(|it| it.by);
-        let half_read = BTreeSet::from_iter(short.filter(|&by| !self.shown_copies.have_shown_text(by)));
-        for (name, field) in fields.filter(|_| draft.seen.is_none() || !half_read.is_empty()) {
+        let with_short_values = BTreeSet::from_iter(values.filter(|it| matches!(it.slot, Slot::Short(_))).map(|it| it.by));
+        let named = BTreeSet::from_iter(draft.seen.iter().flatten().map(|&by| copy.original(by)));
+        let is_named_for_its_text = |name: &str, by| {
+            // A guest's name is in the summary, so a client can name that update for the guest's own sake.
+            let is_plain = is_of_one_field || (name.starts_with(GUEST) && !with_short_values.contains(&by));
+            !is_clients || (is_plain && named.contains(&copy.original(by)))
+        };
+        for (name, field) in fields {
             let texts = texts_in(copy, [name]);
             let arrived = texts.iter().filter(|&(by, &digest)| at_hub.contains(by) || self.knows_text(id, *by, digest));
             let arrived: BTreeMap<_, _> = arrived.map(|(&by, _)| (by, Body(Vec::new()))).collect();
@@ -126,7 +152,10 @@ impl Unread<'_> {
                 texts.contains_key(&value.by)
                     && match draft.seen {
                         None => !arrived.contains_key(&value.by),
-                        Some(_) => half_read.contains(&value.by) && !self.is_own(value.by),
+                        Some(_) => {
+                            let has_been_read = self.is_own(value.by) || self.shown_copies.have_shown_text(value.by);
+                            !has_been_read && !is_named_for_its_text(name, value.by)
+                        }
                     }
                     && values::twin_with_body(self.membership, copy, field, value, &arrived).is_none()
             };
@@ -147,11 +176,12 @@ impl Unread<'_> {
 
     /// With no copy, the device cannot tell which of an update's values were long. Those in a headline field hardly ever are.
     fn spare_unknown_texts(&self, draft: &Draft, spared: &mut Spared) {
-        let names = Vec::from_iter(draft.set.keys().chain(&draft.unset));
+        let names = Vec::from_iter(rewritten_fields(draft));
         let is_unknown =
             |&by: &UpdateId| names.len() > 1 && !self.is_own(by) && !self.shown_copies.have_shown_whole(by);
         let unknown = BTreeSet::from_iter(draft.seen_elsewhere.iter().copied().filter(is_unknown));
-        for &name in names.iter().filter(|name| !unknown.is_empty() && !HEADLINE_FIELDS.contains(&name.as_str())) {
+        let may_be_prose = |name: &str| !HEADLINE_FIELDS.contains(&name) && !name.starts_with(GUEST);
+        for &name in names.iter().filter(|name| !unknown.is_empty() && may_be_prose(name)) {
             spared.entry(name.clone()).or_default().extend(&unknown);
         }
     }
@@ -185,7 +215,8 @@ mod tests {
             let report = bed.create(PHONE, json!({"name": "Ana Ruiz", "text": text}));
             bed.meet_until(PHONE, DESK, |devices| devices[DESK].log.heads().has(report));
             assert_eq!(bed.read(DESK, report).unwrap().pending, ["text"]);
-            assert_eq!(bed.edit(DESK, report, edit.clone()).replaced, []);
+            let written = bed.edit(DESK, report, edit.clone());
+            assert_eq!((written.replaced, written.spared), (vec![], [("text".into(), [report].into())].into()));
             bed.meet(PHONE, DESK);
             assert!(bed.read(DESK, report).unwrap().fields["text"].iter().any(|it| it.value == text));
             assert_eq!(bed.edit(DESK, report, edit).replaced.len(), 2);
@@ -223,6 +254,34 @@ mod tests {
     #[test]
     fn an_edit_leaves_an_unread_text_though_it_replaces_the_status_that_came_with_it() {
         assert!(outlives_an_edit_of_both(true, false) && outlives_an_edit_of_both(true, true));
+    }
+
+    #[test]
+    fn an_unread_text_is_replaced_only_by_an_edit_of_that_field_alone_that_names_it() {
+        let edits = [json!({"status": "alive", "text": "Home"}), json!({"age": 4, "text": "Home"}), json!({"text": "Home"})];
+        let texts_left = edits.map(|set| {
+            let mut bed = Testbed::new(&[Shelter, Handheld]);
+            let report = bed.create(PHONE, json!({"name": "Ana Ruiz", "status": "missing", "text": noise(1, 30_000)}));
+            let status = bed.edit(PHONE, report, json!({"set": {"status": "injured"}})).update;
+            bed.meet_until(PHONE, DESK, |devices| devices[DESK].log.heads().has(status));
+            let view = bed.read(DESK, report).unwrap();
+            assert_eq!(view.pending, ["text"]);
+            bed.edit(DESK, report, json!({"set": set, "seen": [report, status], "version": view.version}));
+            bed.devices[DESK].local().own_copy(report).unwrap().fields["text"].values.len()
+        });
+        assert_eq!(texts_left, [2, 2, 1]);
+    }
+
+    #[test]
+    fn unsetting_a_remark_on_a_supply_that_was_never_shown_is_no_stocktake() {
+        let mut bed = camp();
+        let replaced = ["remark", "quantity"].map(|unset| {
+            let create = json!({"kind": "supply", "fields": {"quantity": 100, "place": "Hall", "remark": "Damp"}});
+            let reply = bed.ask(DESK, Request::Create(serde_json::from_value(create).unwrap()));
+            let Reply::Written(supply) = reply else { panic!("not a write") };
+            bed.edit(PHONE, supply.record, json!({"set": {"place": "Mill"}, "unset": [unset]})).replaced.len()
+        });
+        assert_eq!(replaced, [0, 1]);
     }
 
     #[test]

@@ -104,8 +104,10 @@ pub(super) fn add_counted(id: RecordId, record: &Record, name: &str, views: &mut
 pub(super) fn as_edit(membership: &Membership, record: &Record, bodies: &BTreeMap<UpdateId, Body>) -> Edit {
     let mut edit = Edit::default();
     for (name, field) in record.fields.iter().filter(|(name, _)| !is_note(name) && !is_device_note(name)) {
-        let values = self::values(membership, record, field, bodies).into_iter().flatten();
+        // A text that is not here is left out. It was no removal.
+        let Some(values) = self::values(membership, record, field, bodies) else { continue };
         match values
+            .into_iter()
             .filter(|value| value.by.is_some() || field.values.is_empty())
             .max_by_key(|value| (value.at, value.by))
         {

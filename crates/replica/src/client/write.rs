@@ -10,7 +10,7 @@ use super::Seen;
 use super::counts::Counts;
 use super::device_notes::Sight;
 use super::retries::{Retries, WriteDigests};
-use super::unread::unread;
+use super::unread::{spared_texts, unread};
 use super::view::add_twins;
 use crate::Replica;
 use crate::context::Context;
@@ -195,13 +195,18 @@ impl Replica {
             add_twins(&current, seen);
         }
         let target = self.stranded().retarget(target, &mut draft);
-        let sight = Sight::of(&draft, &current);
+        let (sight, leaves) = (Sight::of(&draft, &current), draft.spared.clone());
         let (mut update, body) =
             self.stranded().make_update(draft, id, target, &current).map_err(|error| match error {
                 BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
                 _ => Refusal::Invalid(error.to_string()),
             })?;
         sight.add_notes(&mut update, body.as_ref());
+        let (replaced, spared) = (update.replaces.clone(), spared_texts(&update, &current, leaves));
+        // A glimpse of a neighbour's copy may lack fields in which the writers of those notes still have values.
+        if !self.local().has_no_copy(update.record()) {
+            update.replace_stale_notes(&current);
+        }
         crate::extensions::rehearse_write(self.cx.wire, &mut update, body.as_ref());
         let checked = WellFormed::check(update, body, &self.membership).map_err(|fault| {
             tracing::error!("refused a write that other devices would have refused, as if {fault}");
@@ -255,7 +260,7 @@ impl Replica {
         Counts::note_written(&mut *self.cx.disk, update);
 
         let written =
-            Written { record, update: id, replaced: update.replaces.clone(), spared: update.spared(), retried: false };
+            Written { record, update: id, replaced, spared, retried: false };
         if let Some((key, digest)) = key {
             Retries::note(&mut *self.cx.disk, &key, digest, &written);
         }

@@ -19,7 +19,7 @@ mod own_bodies;
 mod own_receipts;
 mod parts;
 mod placed_elsewhere;
-mod questions;
+pub(crate) mod questions;
 mod refused;
 mod runs;
 #[cfg(test)]

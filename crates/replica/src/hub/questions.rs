@@ -64,7 +64,7 @@ fn subjects_beyond(
 }
 
 /// The updates that made those links, or that have since set or unset them.
-fn sources_of(disk: &dyn Disk, log: &IndexedLog, links: &Links) -> Vec<UpdateId> {
+pub(crate) fn sources_of(disk: &dyn Disk, log: &IndexedLog, links: &Links) -> Vec<UpdateId> {
     let pairs: BTreeSet<_> =
         links.pairs.iter().flat_map(|(a, b)| [(a.record, b.record), (b.record, a.record)]).collect();
     let mut sources = HighWaterMarks::default();

@@ -514,6 +514,17 @@ impl Outbox {
         further
     }
 
+    /// Adds to the `heads` of a hub's log the earlier writes that those follow. A handheld's log names only a device's latest
+    /// writers, and a write that a refresh brought without naming it would be laid on top of the cache a second time.
+    pub fn complete_heads(&self, disk: &dyn Disk, heads: &mut HighWaterMarks) {
+        for (earlier, later) in self.beyond.iter().zip(self.beyond.iter().skip(1)).rev() {
+            let follows = || self.handed(disk, later.id).is_some_and(|later| later.after == Some(earlier.id));
+            if earlier.id.writer != later.id.writer && heads.has(later.id) && !heads.has(earlier.id) && follows() {
+                heads.add(earlier.id);
+            }
+        }
+    }
+
     /// The device's view has moved on to include these writes.
     pub fn note_included(&mut self, included: &HighWaterMarks) {
         self.salvaged.retain(|&id, _| !included.has(id));

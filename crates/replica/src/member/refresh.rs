@@ -108,6 +108,7 @@ impl Replica {
         if !self.has_cache() || !refresh.updates.iter().all(is_well_formed) {
             return Err(Fault::Garbled);
         }
+        self.outbox.complete_heads(&*self.cx.disk, &mut refresh.heads);
         let goes_back = refresh.afresh && self.loss.is_accepted();
         let parting = goes_back.then(|| self.prepare_to_part(&refresh)).flatten();
         // It may have shown more of its cache meanwhile than the hub has.
