@@ -6,8 +6,8 @@ use crate::again::is_marker;
 use crate::json::{MAX_DEPTH, is_storable};
 use crate::update::{MAX_FIELD_NAME_BYTES, MAX_REPLACED, check_size, is_field_name, name_in};
 use crate::{
-    Action, Body, Change, Field, GUEST, Json, Kind, MAX_FIELDS, MAX_WRITE_BYTES, Record, Target, Timestamp, Update, UpdateId,
-    Version,
+    Action, Body, Change, Field, GUEST, Json, Kind, MAX_FIELDS, MAX_WRITE_BYTES, Record, Target, Timestamp, Update,
+    UpdateId, Version,
 };
 
 /// Text up to this many characters is a short value. More is prose, and travels in the body.
@@ -105,7 +105,8 @@ impl Draft {
         // The writer may have seen amounts that this copy lacks, and those would be taken off the new count again.
         let is_ahead = |read: Version| read.updates >= current.version.updates && read != current.version;
         let is_supply = current.origin.is_some_and(|origin| origin.kind == Kind::Supply);
-        let mut counts = self.set.iter().filter(|(name, value)| value.is_i64() && (is_supply || current.has_amounts_in(name)));
+        let mut counts =
+            self.set.iter().filter(|(name, value)| value.is_i64() && (is_supply || current.has_amounts_in(name)));
         if let Some((field, _)) = counts.next().filter(|_| current.has_create() && self.version.is_some_and(is_ahead)) {
             return Err(BadWrite::OtherAmounts(field.clone()));
         }

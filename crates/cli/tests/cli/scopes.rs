@@ -121,3 +121,23 @@ fn a_token_keeps_its_own_scope_through_a_restart_until_it_is_revoked() {
     site.refuses("desk", &format!("status --token {metrics}"), "Authorization");
     site.refuses("desk", "token revoke for-metrics", "no token called");
 }
+
+#[test]
+fn a_token_that_may_not_read_records_is_not_given_the_names_that_were_searched_for() {
+    use floodline_disk::{Disk, Table};
+
+    let mut site = Site::with(&["hill,handheld,Hill"]);
+    site.serve("hill");
+    site.signal("hill", "TERM");
+    // The row that a search leaves once no shelter has answered it for two weeks.
+    let ledger = [&[0, 0, 0, 0, 1, 1, 12][..], b"Olga Petrova", &[0]].concat();
+    let mut store = site.folder("hill").store().unwrap();
+    store.put(Table::State, b"fetch ledger", &ledger);
+    store.commit().unwrap();
+    drop(store);
+    site.serve("hill");
+    let names_her = ["metrics", "read"].map(|scope| {
+        site.json("hill", &format!("status --token {}", token(&site, "hill", scope))).to_string().contains("Olga")
+    });
+    assert_eq!(names_her, [false, true]);
+}

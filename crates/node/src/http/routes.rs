@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use axum::{Extension, Router};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 use floodline_api::schema::{Entries, Entry, Id, KindName};
 use floodline_api::{
     ChangedRecords, Confirm, Create, DeviceId, Edit, EntryId, Erase, Erasure, ErasureId, ErasureRuling, Erasures,
-    Follow, Found, Kind, Links, List, Listing, Locate, Marks, Overview, Permission, Reading, RecordId, Request, Search, Status,
-    Stranded, Undo, UpdateId, Written,
+    Follow, Found, Kind, Links, List, Listing, Locate, Marks, Overview, Permission, Reading, RecordId, Request, Search,
+    Status, Stranded, Undo, UpdateId, Written,
 };
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi, ToSchema};

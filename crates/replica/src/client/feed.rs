@@ -130,6 +130,7 @@ impl Cursor {
         // A lost update may have lifted a mark, and the follower must not go on showing somebody whom the shelter withholds.
         let marks = if rewound > 0 { log.index().marks() } else { Vec::new() };
         let mut records = Vec::from_iter(marks.into_iter().map(|mark| mark.entry.record));
+        records.retain(|&id| shelter.local.own_copy(id).is_some());
 
         if let Some(mut devices) = before.changed_devices(&self.told) {
             devices.extend(self.recheck.take().into_iter().flat_map(|unfinished| unfinished.devices));
@@ -302,12 +303,17 @@ mod tests {
 
     fn erase(bed: &mut Testbed, record: RecordId) -> floodline_api::ErasureId {
         let order = serde_json::from_value(json!({"entries": [record], "staff": "Rosa"})).unwrap();
-        let Reply::Erasure(erasure) = bed.ask(0, Request::Erasure(ErasureRuling::Order(order))) else { panic!("no order") };
+        let Reply::Erasure(erasure) = bed.ask(0, Request::Erasure(ErasureRuling::Order(order))) else {
+            panic!("no order")
+        };
         erasure.id
     }
 
     fn undo(bed: &mut Testbed, id: floodline_api::ErasureId) {
-        bed.ask(0, Request::Erasure(ErasureRuling::Undo(id, serde_json::from_value(json!({"staff": "Rosa"})).unwrap())));
+        bed.ask(
+            0,
+            Request::Erasure(ErasureRuling::Undo(id, serde_json::from_value(json!({"staff": "Rosa"})).unwrap())),
+        );
     }
 
     #[test]

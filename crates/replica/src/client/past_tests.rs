@@ -116,11 +116,15 @@ fn a_stocktake_from_a_read_at_a_device_that_is_ahead_is_refused() {
 #[test]
 fn an_own_text_that_a_phone_has_lost_is_not_listed_as_a_removal() {
     let mut bed = Testbed::new(&[Shelter, Handheld]);
-    let draft = floodline_record::Draft { set: [("text".into(), crate::testbed::noise(1, 300))].into(), ..Default::default() };
+    let draft =
+        floodline_record::Draft { set: [("text".into(), crate::testbed::noise(1, 300))].into(), ..Default::default() };
     let (id, mut record) = (bed.create(DESK, json!({"name": "Ana Ruiz"})), floodline_record::Record::default());
     let (update, _) = draft.into_update(id, Default::default(), floodline_record::Target::Edit(id), &record).unwrap();
     record.apply(&update);
-    assert_eq!(super::values::as_edit(&bed.devices[PHONE].membership, &record, &Default::default()), Default::default());
+    assert_eq!(
+        super::values::as_edit(&bed.devices[PHONE].membership, &record, &Default::default()),
+        Default::default()
+    );
 }
 
 #[test]
@@ -143,8 +147,11 @@ fn a_phone_counts_its_amounts_once_though_its_hub_has_forgotten_their_writers() 
     };
     assert_eq!(refresh.updates.len(), 3);
     phone.subscribed = true;
-    phone.heed(ToMember::Refresh(refresh.into())).unwrap();
-    assert_eq!((phone.local().own_copy(rice).unwrap().fields["quantity"].added, phone.outbox.beyond().count()), (-30, 0));
+    phone.heed(ToMember::Refresh(refresh)).unwrap();
+    assert_eq!(
+        (phone.local().own_copy(rice).unwrap().fields["quantity"].added, phone.outbox.beyond().count()),
+        (-30, 0)
+    );
 }
 
 #[test]

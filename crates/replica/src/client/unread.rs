@@ -109,7 +109,8 @@ impl Unread<'_> {
     fn is_blind(&self, id: RecordId, copy: &Record, draft: &Draft) -> bool {
         let is_supply = copy.origin.is_some_and(|origin| origin.kind == Kind::Supply);
         let is_count = |name: &str| {
-            let holds_a_number = copy.fields.get(name).is_some_and(|it| it.values.iter().any(|value| it.count(value).is_some()));
+            let holds_a_number =
+                copy.fields.get(name).is_some_and(|it| it.values.iter().any(|value| it.count(value).is_some()));
             copy.has_amounts_in(name) || (is_supply && (draft.set.contains_key(name) || holds_a_number))
         };
         let is_stocktake = !draft.keep.is_empty() || draft.recounted().any(is_count);
@@ -137,7 +138,8 @@ impl Unread<'_> {
         let is_clients = !draft.set.keys().any(|name| original_in(name).is_some() || name.starts_with(RESTORED));
         let is_of_one_field = rewritten_fields(draft).count() == 1;
         let values = fields.clone().flat_map(|(_, field)| &field.values);
-        let with_short_values = BTreeSet::from_iter(values.filter(|it| matches!(it.slot, Slot::Short(_))).map(|it| it.by));
+        let with_short_values =
+            BTreeSet::from_iter(values.filter(|it| matches!(it.slot, Slot::Short(_))).map(|it| it.by));
         let named = BTreeSet::from_iter(draft.seen.iter().flatten().map(|&by| copy.original(by)));
         let is_named_for_its_text = |name: &str, by| {
             // A guest's name is in the summary, so a client can name that update for the guest's own sake.
@@ -258,7 +260,8 @@ mod tests {
 
     #[test]
     fn an_unread_text_is_replaced_only_by_an_edit_of_that_field_alone_that_names_it() {
-        let edits = [json!({"status": "alive", "text": "Home"}), json!({"age": 4, "text": "Home"}), json!({"text": "Home"})];
+        let edits =
+            [json!({"status": "alive", "text": "Home"}), json!({"age": 4, "text": "Home"}), json!({"text": "Home"})];
         let texts_left = edits.map(|set| {
             let mut bed = Testbed::new(&[Shelter, Handheld]);
             let report = bed.create(PHONE, json!({"name": "Ana Ruiz", "status": "missing", "text": noise(1, 30_000)}));

@@ -259,8 +259,7 @@ impl Replica {
         }
         Counts::note_written(&mut *self.cx.disk, update);
 
-        let written =
-            Written { record, update: id, replaced, spared, retried: false };
+        let written = Written { record, update: id, replaced, spared, retried: false };
         if let Some((key, digest)) = key {
             Retries::note(&mut *self.cx.disk, &key, digest, &written);
         }

@@ -14,7 +14,6 @@ use floodline_record::{Record, RecordId, Slot};
 use super::Screen;
 use crate::client::Presenter;
 use crate::index::Mentions;
-use crate::storage::rows::fingerprint;
 
 /// An order keeps at most so many names' prints or import keys for each entry, and no longer ones.
 const MAX_TRACES: (usize, usize) = (8, 64);
@@ -217,17 +216,13 @@ impl Clerk<'_> {
         floodline_api::Erasures { erasures }
     }
 
-    /// An erasure changes what records show, and has no position in the log. So a cursor of the feed keeps a print of the
-    /// erasures. If that is out of date, this renews it, and gives each record that any erasure bears on.
-    pub fn changed_since(&self, print: &mut Option<[u8; 8]>) -> BTreeSet<RecordId> {
-        let erasures = &self.0.membership.erasures;
-        let standing = Vec::from_iter(erasures.iter().map(|(id, case)| (id, case.state() == ErasureState::Undone)));
-        let now = (!erasures.is_empty()).then(|| fingerprint(&standing));
-        if std::mem::replace(print, now) == now {
-            return BTreeSet::new();
-        }
-        let orders = erasures.iter().map(|(_, case)| &case.dossier().order);
-        let records = orders.flat_map(|order| order.entries.keys().map(|it| it.record).chain(self.linked(order)));
+    /// The records here whose views an order may change, whether it stands or has been undone.
+    pub fn records_tied_to(&self, order: &Order) -> BTreeSet<RecordId> {
+        let records = order.entries.keys().map(|it| it.record).chain(self.linked(order));
         records.filter(|&id| self.record(id).is_some()).collect()
+    }
+
+    pub fn hides_record(&self, id: RecordId) -> bool {
+        self.0.membership.erasures.hides(&id.into()) || self.as_straggler(id).is_some()
     }
 }
