@@ -42,7 +42,10 @@ fn a_cursor_outlives_a_crash_and_a_restore_is_reported_and_skips_nothing() {
     site.serve("desk");
     site.write("desk", "sighting 'Cy Diaz' --new-session");
     let third = changes(&site, &token, Some(&second.cursor));
-    assert_eq!((names(&third), third.rewound, third.more), (vec!["Cy Diaz"], 1, false));
+    // The update that is gone could have been an edit of any record.
+    assert_eq!((names(&third), third.rewound, third.more), (vec!["Ana Ruiz", "Cy Diaz"], 1, false));
+    let fourth = changes(&site, &token, Some(&third.cursor));
+    assert_eq!((names(&fourth), fourth.rewound), (vec![], 0));
 }
 
 #[test]

@@ -130,7 +130,7 @@ fn a_token_that_may_not_read_records_is_not_given_the_names_that_were_searched_f
     site.serve("hill");
     site.signal("hill", "TERM");
     // The row that a search leaves once no shelter has answered it for two weeks.
-    let ledger = [&[0, 0, 0, 0, 1, 1, 12][..], b"Olga Petrova", &[0]].concat();
+    let ledger = [&[0, 0, 0, 0, 0, 1, 1, 12][..], b"Olga Petrova", &[0]].concat();
     let mut store = site.folder("hill").store().unwrap();
     store.put(Table::State, b"fetch ledger", &ledger);
     store.commit().unwrap();

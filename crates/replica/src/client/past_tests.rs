@@ -132,6 +132,7 @@ fn a_phone_counts_its_amounts_once_though_its_hub_has_forgotten_their_writers() 
     let mut bed = Testbed::new(&[Shelter, Handheld]);
     let rice = bed.create(PHONE, json!({"quantity": 100}));
     bed.meet(PHONE, DESK);
+    bed.read(PHONE, rice).unwrap();
     let hand_outs = [(); 3].map(|()| {
         // It has no hub yet, not even itself.
         bed.restart(PHONE, false);

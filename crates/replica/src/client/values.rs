@@ -104,10 +104,14 @@ pub(super) fn add_counted(id: RecordId, record: &Record, name: &str, views: &mut
 pub(super) fn as_edit(membership: &Membership, record: &Record, bodies: &BTreeMap<UpdateId, Body>) -> Edit {
     let mut edit = Edit::default();
     for (name, field) in record.fields.iter().filter(|(name, _)| !is_note(name) && !is_device_note(name)) {
-        // A text that is not here is left out. It was no removal.
-        let Some(values) = self::values(membership, record, field, bodies) else { continue };
+        let values = self::values(membership, record, field, bodies);
+        if values.is_none() && !field.values.is_empty() {
+            // A text that is not here is left out. It was no removal.
+            continue;
+        }
         match values
             .into_iter()
+            .flatten()
             .filter(|value| value.by.is_some() || field.values.is_empty())
             .max_by_key(|value| (value.at, value.by))
         {
