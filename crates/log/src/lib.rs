@@ -18,6 +18,7 @@ mod lane;
 mod opening;
 mod outlines;
 mod past;
+mod renumbered;
 mod resigning;
 pub mod seen;
 mod segment;
@@ -61,6 +62,7 @@ pub use self::form::Form;
 pub use self::lane::Lane;
 pub use self::opening::{Opened, Opening};
 use self::outlines::Outlines;
+use self::renumbered::Renumbered;
 pub use self::resigning::{records_in_malformed_segments, resign_own_streams};
 pub use self::segment::{Runs, Sealed, Segment};
 pub use self::signed_past::ShownChain;
@@ -194,6 +196,7 @@ pub struct Log {
     /// The same, for all but the `own` items. Those may be on no other disk, and can be placed again.
     basis: VersionVector,
     pub writers: Writers,
+    renumbered: Renumbered,
     /// The device, if it is one that forgets old writers.
     pub handheld: Option<DeviceId>,
     /// Another replica in the process may have opened the same segment.
@@ -223,9 +226,12 @@ impl Log {
     }
 
     pub fn open(disk: &dyn Disk) -> Self {
-        let mut log = Self::default();
+        let mut log = Self { renumbered: Renumbered::open(disk), ..Self::default() };
         log.stand_on(disk.load(Table::State, floor::KEY).map(Base::with_trailer).unwrap_or_default());
-        disk.each(Table::Items, &[], |key, item_row: ItemRow| log.remember(number_in(key), item_row));
+        disk.each(Table::Items, &[], |key, item_row: ItemRow| {
+            log.renumbered.note_stored(&log.writers.heads, &item_row.heads);
+            log.remember(number_in(key), item_row);
+        });
         disk.each(Table::Loose, &[], |_, entry: Entry| _ = log.loose.insert(entry.write.update.id, entry.position));
         log
     }
@@ -456,6 +462,7 @@ impl Log {
         let overlap = Trailing(Some(overlap).filter(|overlap| *overlap != Overlap::default()));
         let (offset, item_row) = (self.next, ItemRow { item, heads, early, overlap });
         disk.save(Table::Items, &offset.to_be_bytes(), &item_row);
+        self.renumbered.note(disk, &self.writers.heads, new.iter().map(|update| update.id));
         self.remember(offset, item_row);
         self.doubted.extend(doubted);
         Ok((offset, new))

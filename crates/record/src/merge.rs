@@ -91,7 +91,7 @@ pub struct Record {
     /// The earliest timestamp. One from before the create shows that some writer's clock was wrong.
     pub earliest: Timestamp,
     /// Of the updates that left no value with their id on it, such as amounts, each writer's last.
-    /// Nothing once there have been too many writers.
+    /// Nothing once there have been too many writers. A log may then give a copy the `editors` here, if they imply the rest.
     pub valueless: Option<Vec<UpdateId>>,
     /// The last edit of each of a device's latest writers, which says which edits are in it. Nothing once there have
     /// been too many devices.
@@ -105,7 +105,7 @@ fn note_last(list: &mut Option<Vec<UpdateId>>, id: UpdateId, most: usize) {
     let Some(lasts) = list else { return };
     match lasts.binary_search_by_key(&id.writer, |last| last.writer) {
         Ok(at) => lasts[at] = lasts[at].max(id),
-        Err(_) if lasts.len() == most => *list = None,
+        Err(_) if lasts.len() >= most => *list = None,
         Err(at) => lasts.insert(at, id),
     }
 }
@@ -340,8 +340,13 @@ impl Record {
 
     /// The updates that, with the create, imply all the others in it. Nothing if it cannot name them all.
     pub fn newest(&self) -> Option<impl Iterator<Item = UpdateId>> {
-        let valueless =
-            self.valueless.as_deref().filter(|_| !self.may_have_superseded()).or_else(|| self.every_last_edit())?;
+        self.newest_given(false)
+    }
+
+    /// The same, for a caller that may know that the record's editors imply those that it has dropped.
+    pub fn newest_given(&self, editors_suffice: bool) -> Option<impl Iterator<Item = UpdateId>> {
+        let editors = || if editors_suffice { self.last_edits() } else { self.every_last_edit() };
+        let valueless = self.valueless.as_deref().filter(|_| !self.may_have_superseded()).or_else(editors)?;
         Some(
             self.fields.values().flat_map(|field| &field.values).map(|value| value.by).chain(valueless.iter().copied()),
         )

@@ -33,6 +33,8 @@ pub(crate) struct Viewpoint<'a> {
     pub written: &'a HighWaterMarks,
     /// A shelter has none.
     pub cache: Option<&'a Cache>,
+    /// Its log, if that has all of the view.
+    pub log: Option<&'a Log>,
     /// Nothing while it is read-only: a moment that the disk never heard of would later pass for one of a lost disk.
     pub run: Option<Writer>,
     pub now: Millis,
@@ -160,7 +162,7 @@ impl Recorder<'_> {
     pub fn note_versions<'r>(&mut self, records: impl IntoIterator<Item = (RecordId, &'r Record)>) {
         let mut has_grown = false;
         for (id, record) in records {
-            let updates = record.newest().map(|newest| newest.chain(record.founder(id)));
+            let updates = self.newest_in(record).map(|newest| newest.chain(record.founder(id)));
             let seen = self.extended(self.sights.seen().clone(), updates, self.most_writers());
             if seen != *self.sights.seen() {
                 self.sights.advance(self.disk, seen, self.from.run);
@@ -191,7 +193,7 @@ impl Recorder<'_> {
     /// The cache's copy of this record may never go back from where it is now.
     pub fn pin(&mut self, id: RecordId) {
         let record = self.cached(id);
-        self.sights.pin(self.extended(self.sights.pinned().clone(), record.newest(), MAX_WRITERS));
+        self.sights.pin(self.extended(self.sights.pinned().clone(), self.newest_in(&record), MAX_WRITERS));
         self.count_a_moment();
     }
 
@@ -219,7 +221,7 @@ impl Recorder<'_> {
             // With no hub, it showed only its cache. That is named by ids, since a repair may have taken the places.
             let newest = |id| {
                 let record = self.cached(id);
-                record.newest().map(|newest| Vec::from_iter(newest.chain(record.founder(id))))
+                self.newest_in(&record).map(|newest| Vec::from_iter(newest.chain(record.founder(id))))
             };
             let updates: Option<Vec<_>> = cache.with_leases().map(newest).collect();
             self.note_updates(updates.map(|updates| updates.concat()));
@@ -268,6 +270,10 @@ impl Recorder<'_> {
 
     pub fn save_long_past(&mut self, has_room: bool) {
         self.sights.save_long_row(self.disk, has_room);
+    }
+
+    fn newest_in<'r>(&self, record: &'r Record) -> Option<impl Iterator<Item = UpdateId> + use<'r>> {
+        record.newest_given(self.from.log.is_some_and(|log| log.vouches_for_editors(record)))
     }
 
     fn cached(&self, id: RecordId) -> Record {
@@ -336,7 +342,7 @@ mod tests {
 
         fn recorder(&mut self) -> Recorder<'_> {
             let (written, cache) = (&self.written, Some(&self.cache));
-            let from = Viewpoint { frontier: frontier(), written, cache, run: self.run, now: Millis(0) };
+            let from = Viewpoint { frontier: frontier(), written, cache, log: None, run: self.run, now: Millis(0) };
             self.history.recorder(&mut self.disk, from)
         }
 

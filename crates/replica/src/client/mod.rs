@@ -118,6 +118,7 @@ impl Replica {
             frontier: self.local().frontier().clone(),
             written: &self.outbox.write_cursor.written,
             cache: self.has_cache().then_some(&self.cache),
+            log: Some(&*self.log).filter(|log| !self.has_cache() || log.meets(&self.cache.cut.frontier)),
             run: (!self.is_read_only).then_some(self.writer),
             now: self.cx.now,
         };

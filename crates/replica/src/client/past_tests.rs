@@ -75,6 +75,31 @@ fn a_past_has_an_amount_that_a_device_added_after_it_had_lost_its_disk() {
 }
 
 #[test]
+fn a_past_has_such_an_amount_if_it_arrived_before_those_from_the_lost_disk_and_after_a_restart() {
+    const GIVER: usize = 1;
+    const FAR: usize = 2;
+    let mut bed = Testbed::new(&[Shelter, Handheld, Shelter]);
+    let water = bed.create(DESK, json!({"quantity": 1000}));
+    bed.meet(DESK, FAR);
+    for _ in 0..13 {
+        bed.restart(GIVER, false);
+        bed.wait(Millis::minutes(1));
+        bed.edit(GIVER, water, json!({"add": {"quantity": -1}}));
+    }
+    bed.meet(GIVER, FAR);
+    assert_eq!(bed.read(FAR, water).unwrap().value("quantity"), Some(&json!(987)));
+    assert!(bed.devices[FAR].history.seen().base.is_empty(), "one chain of writers is named by its last");
+    bed.wipe(GIVER);
+    bed.edit(GIVER, water, json!({"add": {"quantity": -100}}));
+    bed.meet(GIVER, DESK);
+    let drive = bed.fill_drive(FAR);
+    bed.take_drive(DESK, &drive, crate::Source::Trusted);
+    bed.restart(DESK, false);
+    assert_eq!(bed.read(DESK, water).unwrap().value("quantity"), Some(&json!(887)));
+    assert!(!bed.devices[DESK].history.seen().is_in(&bed.devices[FAR].log));
+}
+
+#[test]
 fn a_phone_that_forgets_old_writers_keeps_the_one_that_a_wiped_device_writes_with() {
     let mut bed = Testbed::new(&[Handheld, Handheld]);
     for _ in 0..10 {

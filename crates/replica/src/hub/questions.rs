@@ -107,7 +107,8 @@ impl Replica {
         }
         self.refresh(id);
         let is_too_large = matches!(query, Query::Marks { .. }) && !marks::can_send_marks(&self.log);
-        let answer = if is_too_large { Answer::Nothing } else { self.answer(query) };
+        let mut answer = if is_too_large { Answer::Nothing } else { self.answer(query) };
+        answer.copies_mut().into_iter().for_each(|copy| self.log.vouch_for_editors(copy));
         let mut counted = BTreeSet::new();
         let mut answer = shortened(answer, MAX_SENT_PAGE_BYTES, |record| {
             subjects_beyond(&*self.cx.disk, &self.log, record, &mut counted)

@@ -556,6 +556,7 @@ impl Replica {
             }
         }
         copies.extend(self.hub.remake_for(&*self.cx.disk, &self.log, id, &lacking));
+        copies.values_mut().for_each(|copy| self.log.vouch_for_editors(copy));
         self.hub.watchers.extend(copies.keys().map(|&record| (record, id)));
         let Some(member) = self.hub.members.get_mut(&id) else { return };
         let Subscription::Live(feed) = &mut member.subscription else { return };

@@ -607,6 +607,15 @@ pub(crate) enum Answer {
 }
 
 impl Answer {
+    pub fn copies_mut(&mut self) -> Vec<&mut Record> {
+        match self {
+            Self::Copy { record, .. } => record.iter_mut().map(|(_, record)| record).collect(),
+            Self::Matches { matches, .. } => matches.iter_mut().filter_map(|found| found.copy.as_mut()).collect(),
+            Self::Page { records, .. } => records.iter_mut().map(|(_, record)| record).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// The records in it, each with whether it is the whole of the hub's copy.
     pub fn copies(&self) -> Vec<(RecordId, &Record, bool)> {
         match self {
