@@ -25,6 +25,7 @@ mod member;
 mod membership;
 mod options;
 pub mod press;
+mod refusals;
 mod repair;
 pub mod staging;
 mod storage;
@@ -68,6 +69,7 @@ use crate::custody::sheltered::Sheltered;
 use crate::districts::{Districts, Scoping, Stays, Surroundings, Unbundled};
 use crate::encounters::Encounters;
 use crate::gossip::state::GossipState;
+pub use crate::hub::watching::Watching;
 use crate::hub::{Entrusted, Hub, LostSpans, StandIns, Waiting, signer};
 pub use crate::index::{Pool, SearchAhead};
 pub use crate::leaving::{Archived, ArchivedRulings, Dispensable, Items, Leaving, Objection};
@@ -83,6 +85,7 @@ pub use crate::membership::rulings::{Enrolled, Readers, is_key_of_a_ruling};
 pub use crate::membership::undoing::{Undoing, Undone};
 pub use crate::options::{Options, Policy};
 pub use crate::port::*;
+pub use crate::refusals::Refusals;
 use crate::repair::catch_up::CatchUp;
 use crate::repair::{Orphans, RepairWait};
 pub use crate::repair::{is_another_devices, salvage, tables_to_salvage};
@@ -220,6 +223,7 @@ pub struct Replica {
     join_queue: JoinQueue,
     repeating: Repeating,
     hub: Hub,
+    questions: sync::placed::Questions,
     entrusted: Entrusted,
     links: Links,
     tunnels: Tunnels,
@@ -336,6 +340,7 @@ impl Replica {
             hearing: Hearing::default(),
             join_queue: JoinQueue::default(),
             hub: Hub::default(),
+            questions: Default::default(),
             entrusted: Entrusted::open(&*disk),
             links: Links::new(started),
             tunnels: Tunnels::default(),
@@ -347,11 +352,11 @@ impl Replica {
             partials: Partials::default(),
             memory_relay: MemoryRelay::default(),
             unbundled: Unbundled::default(),
-            batch: Batch::default(),
+            batch: Batch::open(&*disk, &log),
             hints: Default::default(),
             rounds: Default::default(),
             starved_contacts: 0,
-            tally: Tally::default(),
+            tally: Tally { refusals: options.refusals.clone().unwrap_or_default(), ..Tally::default() },
             enrolment,
             me,
             cx: Context {
@@ -574,6 +579,7 @@ impl Replica {
             let grown = self.body_store.take_grown();
             signer!(self).give_receipts(&mut self.cx, &mut self.links, &self.exchanges, grown);
             self.send_evidence();
+            self.questions.answer_some(&mut self.cx, &self.enrolment, &self.log, &mut self.links);
             self.release_held_back();
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
             self.scoping.note_gained(&mut self.cx, around, self.body_store.take_gained());
@@ -605,6 +611,10 @@ impl Replica {
             let has_room = self.fits(storage::eviction::Use::Notice, bytes);
             self.recorder().save_long_past(has_room);
         }
+        if self.encounters.has_begun_to_refuse(&self.tally) {
+            let around = encounters::surroundings!(self);
+            self.encounters.raise_alarm(&mut self.cx, &mut self.links, around);
+        }
         if let Some(row) = self.encounters.take_unsaved(&self.cx)
             && self.has_room_to_spare()
             && self.fits(storage::eviction::Use::Notice, row.len() as u64)
@@ -618,8 +628,9 @@ impl Replica {
                 break;
             }
         }
-        let Self { cx, log, body_store, outbox, cache, orphans, .. } = self;
-        self.sweep.advance(erasure::Holders { cx, log, body_store, outbox, cache, orphans });
+        let Self { cx, log, body_store, outbox, cache, orphans, answers, gossip, me, .. } = self;
+        let holders = erasure::Holders { cx, log, body_store, outbox, cache, orphans, answers, gossip, role: me.role };
+        self.sweep.advance(holders);
         self.cx.disk.commit()?;
         self.placed_from_waiting = 0;
         let sendable = self.links.take_sendable();
@@ -638,6 +649,13 @@ impl Replica {
     /// False only if the device's log has certainly never had that update.
     pub fn log_may_have(&self, id: UpdateId) -> bool {
         self.log.writers().may_have(id)
+    }
+
+    /// For a simulator, which checks that each cache keeps only what its hub watches.
+    pub fn watching(&self) -> Watching<'_> {
+        let hub = self.links.upstream.filter(|_| self.subscribed && self.has_cache());
+        let hub = hub.map(|_| (self.links.hub_device().unwrap_or(self.me.device), self.subscription));
+        Watching { device: self.me.device, cache: &self.cache, subscribed_to: hub, as_hub: &self.hub }
     }
 
     /// For rows of `Table::Desk`. The next `poll` syncs them.
@@ -833,6 +851,10 @@ impl Replica {
         self.districts.review_scoping_soon(&mut self.cx);
         self.review_floor();
         self.witness.look_again();
+        if !self.membership.erasures.condemned.get().is_empty() {
+            // A text that the sweep left in transit may have been delivered since.
+            self.answers.drop_untraceable(&mut *self.cx.disk, &self.log, &self.gossip, self.me.role);
+        }
         if self.lost_spans.review(&mut self.cx, &self.membership, &self.gossip, &self.log, self.duty, &self.hub) {
             self.retry_parked(true);
         }
@@ -859,7 +881,9 @@ impl Replica {
         self.hand_in_orphans();
         self.exchanges.list_blocked_afresh();
         self.exchanges.list_unplaced_afresh();
-        self.await_the_rest();
+        if self.has_long_outbox {
+            self.await_again();
+        }
         self.pasts.review(
             &mut *self.cx.disk,
             &self.membership,

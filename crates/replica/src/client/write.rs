@@ -123,6 +123,7 @@ impl Replica {
         {
             return Ok(earlier);
         }
+        crate::erasure::check_one_owner(&draft)?;
         let (id, chain) = self.next_write();
         let rests_on = match target {
             Target::Edit(record) => Some(record),
@@ -233,7 +234,7 @@ impl Replica {
                 self.recorder().pin(id);
             }
             if !self.make_room_for(Use::OwnWrite, bytes) {
-                self.tally.refused_writes += 1;
+                self.tally.refusals.note_write();
                 return Err(Refusal::Full);
             }
         }

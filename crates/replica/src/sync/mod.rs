@@ -62,6 +62,7 @@ use crate::link::{Links, Shared};
 use crate::log::write_proofs::{Need, Pasts};
 use crate::log::{Base, Deltas, Handed, Log, Opening};
 use crate::member::{Outbox, STUCK_AFTER};
+use crate::repair::Giver;
 use crate::sync::transit::{Elsewhere, Relaying, Transit};
 use crate::thin::neighbours;
 use crate::timers::Timer;
@@ -216,6 +217,14 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
+    /// The peer has sent an ask, so it may want now what it has been offered before.
+    pub fn note_new_ask(&mut self) {
+        self.has_new_asks |= self.bond == Bond::Thin;
+        if self.peer_drained {
+            self.loading.offer_answers_again();
+        }
+    }
+
     /// Whether the link stays up while camps write. Vehicles carry the same segments, so it must not make them tiny.
     pub fn is_paced(&self) -> bool {
         self.bond == Bond::Thin || self.is_via_headquarters
@@ -660,7 +669,7 @@ impl Replica {
                     // The records that it wrote on a lost disk get their room before the bodies that are offered next.
                     self.refresh_members(true);
                 }
-                self.settle_past(id);
+                self.settle_past(Giver::Peer(id));
                 self.witness.note_drained(&self.exchanges);
                 let is_catching_up = (self.exchanges.is_thin(id) || self.waits_after_repair())
                     && !self.exchanges.has_caught_up_with(&self.log, id);
@@ -777,13 +786,9 @@ impl Replica {
                 let (budget, peer) = (self.budget(), self.links.peer(id).ok_or(Fault::OutOfTurn)?);
                 compared.take(&mut self.cx, budget, &self.membership, &self.log, peer)?
             }
-            SyncMessage::Attest(positions) => {
-                if let Some(it) = placed::Attestation::of(&*self.cx.disk, &self.enrolment, &self.log, positions)? {
-                    self.send(id, SyncMessage::Attestation(it));
-                }
-            }
+            SyncMessage::Attest(positions) => self.questions.take(id, positions)?,
             SyncMessage::Attestation(it) if it.witness == self.me.device => return Err(Fault::Forged),
-            SyncMessage::Attestation(it) => self.hub.doubts().take_attestation(&self.membership, it)?,
+            SyncMessage::Attestation(it) => self.hub.doubts().take_answer(&self.cx, &self.membership, id, it)?,
             SyncMessage::Piece(piece) => self.take_piece(id, piece)?,
             SyncMessage::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
             SyncMessage::Unasked(offer) if exchange.bond == Bond::Far => exchange.loading.expect_unasked(offer)?,
@@ -894,7 +899,7 @@ impl Replica {
             }
             if self.exchanges[&id].is_catching_up && self.exchanges.has_caught_up_with(&self.log, id) {
                 self.exchanges.entry(id).and_modify(|exchange| exchange.is_catching_up = false);
-                self.settle_past(id);
+                self.settle_past(Giver::Peer(id));
             }
             let has_waiting = !self.exchanges[&id].waiting_due.is_empty();
             let more = has_waiting

@@ -24,6 +24,7 @@ pub(crate) mod remerge;
 mod repair_wait;
 mod repeated_notes;
 mod unmarked_stand_ins;
+mod unwatched;
 
 use floodline_disk::{Disk, DiskError, Table};
 use floodline_fleet::{Claims, Enrolment};
@@ -61,6 +62,7 @@ const STEPS: &[Step] = &[
     // This derived the indexes again, as `derived` now does after the last step.
     Whole(|_, _| {}),
     Whole(departed::await_departed_guests),
+    Whole(unwatched::await_copies_of_former_leases),
     Signing(repeated_notes::drop_repeated_notes),
     Whole(false_extensions::forget_false_extensions),
     // Add new steps above this line.
