@@ -162,7 +162,7 @@ fn a_laptop_and_a_phone_that_release_0_3_0_stranded_send_all_their_writes() {
         site.configure(device, "discovery = false");
     }
     site.tune(&["desk", "phone"], radio());
-    devices.iter().for_each(|device| _ = site.serve(device));
+    devices.iter().for_each(|device| site.serve(device));
     let [later, edited] = ["later", "edited"].map(|name| fs::read_to_string(release.join(name)).unwrap());
     let assert_has_all = |site: &Site, device| {
         later.lines().for_each(|id| until("a later sighting is whole", || site.has_whole(device, id)));
