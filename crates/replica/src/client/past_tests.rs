@@ -54,6 +54,143 @@ fn a_write_depends_on_a_bare_name_that_a_search_has_shown() {
 }
 
 #[test]
+fn a_past_has_an_amount_that_a_device_added_after_it_had_lost_its_disk() {
+    const GIVER: usize = 2;
+    const FAR: usize = 3;
+    let mut bed = Testbed::new(&[Shelter, Handheld, Handheld, Shelter]);
+    let water = bed.create(DESK, json!({"quantity": 1000}));
+    for _ in 0..13 {
+        bed.restart(GIVER, false);
+        bed.wait(Millis::minutes(1));
+        bed.edit(GIVER, water, json!({"add": {"quantity": -1}}));
+    }
+    [(GIVER, DESK), (DESK, FAR)].into_iter().for_each(|(from, to)| bed.meet(from, to));
+    bed.wipe(GIVER);
+    bed.edit(GIVER, water, json!({"add": {"quantity": -100}}));
+    [(GIVER, DESK), (PHONE, DESK)].into_iter().for_each(|(from, to)| bed.meet(from, to));
+    for reader in [DESK, PHONE] {
+        assert_eq!(bed.read(reader, water).unwrap().value("quantity"), Some(&json!(887)));
+        assert_eq!([DESK, FAR].map(|it| bed.devices[reader].history.seen().is_in(&bed.devices[it].log)), [true, false]);
+    }
+}
+
+#[test]
+fn a_past_has_such_an_amount_if_it_arrived_before_those_from_the_lost_disk_and_after_a_restart() {
+    const GIVER: usize = 1;
+    const FAR: usize = 2;
+    let mut bed = Testbed::new(&[Shelter, Handheld, Shelter]);
+    let water = bed.create(DESK, json!({"quantity": 1000}));
+    bed.meet(DESK, FAR);
+    for _ in 0..13 {
+        bed.restart(GIVER, false);
+        bed.wait(Millis::minutes(1));
+        bed.edit(GIVER, water, json!({"add": {"quantity": -1}}));
+    }
+    bed.meet(GIVER, FAR);
+    assert_eq!(bed.read(FAR, water).unwrap().value("quantity"), Some(&json!(987)));
+    assert!(bed.devices[FAR].history.seen().base.is_empty(), "one chain of writers is named by its last");
+    bed.wipe(GIVER);
+    bed.edit(GIVER, water, json!({"add": {"quantity": -100}}));
+    bed.meet(GIVER, DESK);
+    let drive = bed.fill_drive(FAR);
+    bed.take_drive(DESK, &drive, crate::Source::Trusted);
+    bed.restart(DESK, false);
+    assert_eq!(bed.read(DESK, water).unwrap().value("quantity"), Some(&json!(887)));
+    assert!(!bed.devices[DESK].history.seen().is_in(&bed.devices[FAR].log));
+}
+
+#[test]
+fn a_phone_that_forgets_old_writers_keeps_the_one_that_a_wiped_device_writes_with() {
+    let mut bed = Testbed::new(&[Handheld, Handheld]);
+    for _ in 0..10 {
+        bed.restart(PHONE, false);
+        bed.wait(Millis::minutes(1));
+        bed.create(PHONE, json!({"name": "Ana Ruiz"}));
+    }
+    bed.meet(PHONE, 0);
+    bed.wipe(PHONE);
+    let since_the_wipe = bed.create(PHONE, json!({"name": "Bo Chen"}));
+    bed.meet(PHONE, 0);
+    for _ in 0..2 {
+        bed.create(0, json!({"name": "Cy Dunn"}));
+        bed.devices[0].seal_all();
+        let crate::Replica { log, cx, .. } = &mut bed.devices[0];
+        let offsets = Vec::from_iter(log.items_from(0).map(|(offset, _)| offset));
+        log.drop_segments(cx, &crate::testbed::released(&offsets));
+        assert!(log.writers().has_forgotten_any());
+        assert!(log.heads().has(since_the_wipe), "the wiped phone's next write could not be placed here");
+    }
+}
+
+#[test]
+fn a_stocktake_from_a_read_at_a_device_that_is_ahead_is_refused() {
+    let mut bed = Testbed::new(&[Shelter, Shelter]);
+    let create = serde_json::from_value(json!({"kind": "supply", "fields": {"quantity": 100}})).unwrap();
+    let Reply::Written(rice) = bed.ask(0, Request::Create(create)) else { panic!("not a write") };
+    bed.meet(0, 1);
+    bed.edit(0, rice.record, json!({"add": {"quantity": -30}}));
+    let version = bed.read(0, rice.record).unwrap().version;
+    let edit = json!({"set": {"quantity": 65}, "seen": [rice.record], "version": version});
+    let stocktake = Request::Edit(rice.record, serde_json::from_value(edit).unwrap());
+    assert!(bed.try_to_ask(1, stocktake.clone()).is_err(), "the hand-out would be taken off the new count");
+    bed.meet(0, 1);
+    bed.ask(1, stocktake);
+    assert_eq!(bed.read(1, rice.record).unwrap().value("quantity"), Some(&json!(65)));
+}
+
+#[test]
+fn an_own_text_that_a_phone_has_lost_is_not_listed_as_a_removal() {
+    let mut bed = Testbed::new(&[Shelter, Handheld]);
+    let draft =
+        floodline_record::Draft { set: [("text".into(), crate::testbed::noise(1, 300))].into(), ..Default::default() };
+    let (id, mut record) = (bed.create(DESK, json!({"name": "Ana Ruiz"})), floodline_record::Record::default());
+    let (update, _) = draft.into_update(id, Default::default(), floodline_record::Target::Edit(id), &record).unwrap();
+    record.apply(&update);
+    assert_eq!(
+        super::values::as_edit(&bed.devices[PHONE].membership, &record, &Default::default()),
+        Default::default()
+    );
+}
+
+#[test]
+fn a_phone_counts_its_amounts_once_though_its_hub_has_forgotten_their_writers() {
+    let mut bed = Testbed::new(&[Shelter, Handheld]);
+    let rice = bed.create(PHONE, json!({"quantity": 100}));
+    bed.meet(PHONE, DESK);
+    bed.read(PHONE, rice).unwrap();
+    let hand_outs = [(); 3].map(|()| {
+        // It has no hub yet, not even itself.
+        bed.restart(PHONE, false);
+        let edit = serde_json::from_value(json!({"add": {"quantity": -10}})).unwrap();
+        bed.devices[PHONE].edit(rice, edit, &Default::default()).unwrap().update
+    });
+    let phone = &mut bed.devices[PHONE];
+    let refresh = crate::link::message::Refresh {
+        updates: phone.outbox.beyond().cloned().map(std::sync::Arc::new).collect(),
+        heads: [(hand_outs[2].writer, hand_outs[2].seq)].into_iter().collect(),
+        frontier: phone.cache.cut.frontier.clone(),
+        ..Default::default()
+    };
+    assert_eq!(refresh.updates.len(), 3);
+    phone.subscribed = true;
+    phone.heed(ToMember::Refresh(refresh)).unwrap();
+    assert_eq!(
+        (phone.local().own_copy(rice).unwrap().fields["quantity"].added, phone.outbox.beyond().count()),
+        (-30, 0)
+    );
+}
+
+#[test]
+fn a_link_that_a_shelter_has_listed_is_in_its_past() {
+    let mut bed = camp();
+    let report = bed.create(PHONE, json!({"name": "Ana Ruiz"}));
+    let sighting = create_about(&mut bed, PHONE, report);
+    bed.wait(Millis::seconds(10));
+    bed.ask(DESK, Request::Links(vec![report.into()]));
+    assert!(bed.devices[DESK].history.seen().updates.has(sighting));
+}
+
+#[test]
 fn a_link_that_a_phone_has_listed_is_in_its_past() {
     let mut bed = camp();
     let report = bed.create(DESK, json!({"name": "Ana Ruiz"}));

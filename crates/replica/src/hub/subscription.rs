@@ -381,6 +381,8 @@ impl Replica {
                 feed.owed.extend(feed.gathered.drain(..).map(|update| update.record()));
             }
             feed.lent = lent.into_iter().map(|record| (record, 0)).collect();
+            let missed = crate::storage::migrations::records_missed_by_caches(&*self.cx.disk).into_iter();
+            feed.owed.extend(missed.filter(|record| all.contains(record) || feed.lent.contains_key(record)));
             self.hub.watchers.extend(all.iter().chain(feed.lent.keys()).map(|&record| (record, id)));
             self.hub.parked.remove(&id);
             let edits = &self.hub.recent_edits;
@@ -556,6 +558,7 @@ impl Replica {
             }
         }
         copies.extend(self.hub.remake_for(&*self.cx.disk, &self.log, id, &lacking));
+        copies.values_mut().for_each(|copy| self.log.vouch_for_editors(copy));
         self.hub.watchers.extend(copies.keys().map(|&record| (record, id)));
         let Some(member) = self.hub.members.get_mut(&id) else { return };
         let Subscription::Live(feed) = &mut member.subscription else { return };
