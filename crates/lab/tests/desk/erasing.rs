@@ -165,6 +165,7 @@ fn staff_erase_at_one_desk_and_confirm_at_another_each_with_their_own_password()
     until("the other camp has heard", || south.hits(NAME) == 0);
     second.go(&format!("{}/erasures", south.url));
     second.sees("Noor, desk");
+    second.picture("erasure-to-confirm-on-a-phone");
     second.fill(&[("Your own password", PASSWORD)]);
     second.press("Confirm, and destroy");
     second.agree();

@@ -63,6 +63,11 @@ fn named_by(erasure: &Value) -> BTreeSet<String> {
     erasure["entries"].as_array().unwrap().iter().map(|it| it["entry"].as_str().unwrap().to_owned()).collect()
 }
 
+fn set(desk: &Laptop, entry: &str, mark: &str, value: bool) {
+    let entry: EntryId = entry.parse().unwrap();
+    desk.edit(entry.record, json!({ "set": { entry.mark(mark): value } }));
+}
+
 impl World {
     /// Ids differ between runs, so these are in the order in which they were made, with guests first.
     fn entries_called(&self, desk: &Laptop, name: &str) -> Vec<String> {
@@ -100,10 +105,6 @@ impl World {
         let name = *NAMES.choose(&mut self.dice).unwrap();
         let entries = self.entries_called(desk, name);
         let two = Vec::from_iter(entries.choose_multiple(&mut self.dice, 2).cloned());
-        let set = |entry: &str, mark: &str, value: bool| {
-            let entry: EntryId = entry.parse().unwrap();
-            desk.edit(entry.record, json!({ "set": { entry.mark(mark): value } }));
-        };
         match (self.dice.gen_range(0..20), &two[..]) {
             (0..3, _) => {
                 let (roster, status) = (self.dice.gen_range(0..ROSTERS), ["", "", "dead"][self.dice.gen_range(0..3)]);
@@ -116,10 +117,10 @@ impl World {
             }
             (3..5, _) => self.made.push(desk.report(&[("name", name), ("age", "40")]).to_string()),
             (choice @ 5..10, [one, other]) => {
-                set(one, &format!("same/{other}"), choice < 8);
-                set(other, &format!("same/{one}"), choice < 8);
+                set(desk, one, &format!("same/{other}"), choice < 8);
+                set(desk, other, &format!("same/{one}"), choice < 8);
             }
-            (10, [one, ..]) if NAMES[..2].contains(&name) => set(one, "withheld", self.dice.gen_bool(0.7)),
+            (10, [one, ..]) if NAMES[..2].contains(&name) => set(desk, one, "withheld", self.dice.gen_bool(0.7)),
             (choice, _) => {
                 let (place, status) = (format!("Spot{}x", self.places.len()), ["alive", "alive", "dead"][choice % 3]);
                 let subject = two.first().filter(|_| choice < 18).cloned().unwrap_or_default();
@@ -138,8 +139,8 @@ impl World {
     }
 
     /// Erases somebody, and then undoes that or makes it final.
-    fn try_erasing(&mut self, desk: &Laptop, is_for_good: bool) {
-        let (before, entry) = (self.said(desk), self.any_entry(desk));
+    fn try_erasing(&mut self, desk: &Laptop, entry: String, is_for_good: bool) {
+        let before = self.said(desk);
         let erasure = json_of(desk, &["erase", &entry, "--yes"]);
         let (id, gone) = (erasure["id"].as_str().unwrap(), before.people_of(&[entry.clone()].into()));
         let (theirs, others): (Vec<_>, Vec<_>) = before.people.iter().partition(|it| gone.contains(&it.0[0].0));
@@ -213,7 +214,13 @@ fn play(seed: u64) {
         for trial in 0..TRIALS_A_ROUND {
             // A start renews the kiosk's ration of searches.
             desks[round].start_again();
-            world.try_erasing(&desks[round], round == ROUNDS - 1 && trial > 0);
+            let (desk, is_for_good) = (&desks[round], round == ROUNDS - 1 && trial > 0);
+            let entry = world.any_entry(desk);
+            // A mark covers every namesake, so few are set by chance. The last person who is destroyed always has one.
+            if is_for_good && trial == TRIALS_A_ROUND - 1 {
+                set(desk, &entry, "withheld", true);
+            }
+            world.try_erasing(desk, entry, is_for_good);
         }
         meet(&mut desks);
     }
