@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The ids of such edits were saved one commit after their summaries, once the store had been wiped. The next start took the sweep for finished.
 
-**Fix.** The wrapper of the disk saves what is condemned in every commit before which it has changed, and a new edit marks the sweep as unfinished.
+**Fix.** The wrapper of the disk saves what is condemned in every commit before which it has changed, and a new edit marks the sweep as unfinished. An upgrade sweeps the disk once more, for devices that this has already happened to.
 
 **Cost.** That row is written twice for each batch of such edits, where it was written once.
 

@@ -10,4 +10,4 @@ The same goes for an erasure that the device ordered and then knew to be undone:
 **Why it is open.** A rule that doubts such a disk doubts every restart too, and would shut a lone shelter's kiosk after each power cut. [An older folder on the same computer is detected](older-folder-vouches-for-its-marks.md), by files outside it, but an image puts those back too.
 Restore from a drive, or keep the public away until the laptop has caught up.
 
-**Test.** `known_bug_a_laptop_on_an_older_copy_of_its_disk_doubts_its_marks` in `crates/replica/src/repair/limit_tests.rs`.
+**Test.** `known_bug_a_laptop_on_an_older_copy_of_its_disk_doubts_its_marks` in `crates/replica/src/repair/limit_tests.rs`, and the open story `orderer-on-an-older-disk-overrules-its-undo`.

@@ -25,6 +25,9 @@ pub struct Settings {
     /// Simulated devices hand over their bytes in small pieces of random sizes. That tests framing, and the gain was
     /// not measured. It is off because real links do not behave so. Turn it on in fault tests (journal/the-lab.md).
     pub ragged: bool,
+    /// A simulated `rollback` puts back only the data folder, and leaves the mementos outside it. It is off because an older
+    /// image of the whole disk is the harsher fault. Turn it on to test mementos (journal/witnessing-an-erasure.md).
+    pub keeps_mementos: bool,
     /// An edit names the values that its person read, and replaces only those. That tests `seen`, and the gain was not
     /// measured. It is off because the scenarios' edits name nothing. Turn it on to test disputes (journal/the-lab.md).
     pub careful_edits: bool,
@@ -69,6 +72,7 @@ impl Default for Settings {
             push: PushPolicy::default(),
             latency: Time::ZERO,
             ragged: false,
+            keeps_mementos: false,
             careful_edits: false,
             latecomers: BTreeSet::new(),
             upgrades: BTreeMap::new(),

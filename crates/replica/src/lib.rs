@@ -378,9 +378,7 @@ impl Replica {
             cache,
             sweep,
         };
-        if !replica.is_read_only {
-            doubts::compare_memento(&mut replica.cx, &replica.log, &options.mementos);
-        }
+        doubts::compare_memento(&mut replica.cx, &replica.log, &options.mementos);
         replica.start();
         replica.cx.disk.commit().map(|()| replica)
     }
@@ -630,6 +628,9 @@ impl Replica {
         let Self { cx, log, body_store, outbox, cache, orphans, answers, gossip, me, .. } = self;
         let holders = erasure::Holders { cx, log, body_store, outbox, cache, orphans, answers, gossip, role: me.role };
         self.sweep.advance(holders);
+        if self.waiting.take_new_mark() {
+            doubts::renew_memento(&mut self.cx);
+        }
         self.cx.disk.commit()?;
         self.placed_from_waiting = 0;
         let sendable = self.links.take_sendable();

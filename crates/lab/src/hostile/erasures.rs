@@ -49,7 +49,7 @@ pub(super) fn cross_an_undo(world: &mut World, camp: &str) {
         return tell!(world, "drive {confirmer} {witness}");
     }
     // The undo reaches all but the confirmer's camp, which is switched off.
-    let undoer = world.device(|name, at| name.starts_with('s') && at != its_camp.as_deref()).unwrap_or(orderer);
+    let undoer = world.device(|name, at| name.starts_with('s') && at != its_camp.as_deref()).unwrap_or(orderer.clone());
     for (device, _) in world.devices.clone().iter().filter(|(_, at)| *at == its_camp) {
         tell!(world, "crash {device} 30h");
     }
@@ -58,6 +58,8 @@ pub(super) fn cross_an_undo(world: &mut World, camp: &str) {
     if world.losses_left > 0 {
         world.losses_left -= 1;
         match world.pick(&["wipe", "wipe", "rollback", "rollback", "flip", "truncate"]) {
+            // An older image of the orderer's whole disk is a known limit, which has an open story.
+            "rollback" if witness == orderer && !world.keeps_mementos => tell!(world, "wipe {witness} 1s"),
             "rollback" => tell!(world, "rollback {witness} {}h", world.rng.gen_range(31..38)),
             fault => tell!(world, "{fault} {witness} 1s"),
         }

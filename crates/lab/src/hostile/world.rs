@@ -136,6 +136,8 @@ pub(super) struct World {
     doomed: Vec<String>,
     has_erasures: bool,
     has_crossed_undos: bool,
+    /// A rollback puts back only a data folder.
+    pub keeps_mementos: bool,
     /// How many people have been made for erasing.
     pub erasable: usize,
 }
@@ -195,8 +197,12 @@ pub fn world(seed: u64, draw: Draw) -> String {
         doomed: Vec::new(),
         has_erasures: draw.erasures,
         has_crossed_undos: draw.crossed_undos,
+        keeps_mementos: draw.crossed_undos && seed.is_multiple_of(2),
         erasable: 0,
     };
+    if world.keeps_mementos {
+        tell!(world, "keeps-mementos");
+    }
     if draw.harsh {
         world.begin_hardships();
     }

@@ -17,7 +17,7 @@ use floodline_disk::Disk;
 use floodline_fleet::{Enrolment, Role};
 use floodline_node::driven::{SEND_BUFFER_BYTES, Switchboard};
 use floodline_replica::meter::Meter;
-use floodline_replica::{Action, Checks, Consignment, Now, Options, Replica, Ticket, Wire};
+use floodline_replica::{Action, Checks, Consignment, Mementos, Now, Options, Replica, Ticket, Wire};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -88,6 +88,7 @@ fn devices(
             work: settings.charges_for_computing.then(Counts::default),
             disk,
             images: BTreeMap::new(),
+            keeps_mementos: settings.keeps_mementos,
             ragged: settings.ragged.then(|| ChaCha8Rng::from_seed(settings.draw("pieces", id.0 as usize))),
             running: None,
             digest: None,
@@ -107,7 +108,8 @@ struct Simulated {
     /// Of its last step, if it is charged for computing.
     work: Option<Counts>,
     disk: SimDisk,
-    images: BTreeMap<u32, Image>,
+    images: BTreeMap<u32, (Image, Mementos)>,
+    keeps_mementos: bool,
     ragged: Option<ChaCha8Rng>,
     running: Option<Running>,
     digest: Option<Digest>,
@@ -200,9 +202,16 @@ impl Device for Simulated {
 
     fn tamper(&mut self, tampering: Tampering) -> Result<(), Trouble> {
         match tampering {
-            Tampering::KeepImage(number) => drop(self.images.insert(number, self.disk.image())),
-            Tampering::RestoreImage(number) => self.disk.restore(self.images.remove(&number).unwrap_or_default()),
-            // A rollback puts back an older data folder, and a wipe takes the whole computer's disk.
+            Tampering::KeepImage(number) => {
+                drop(self.images.insert(number, (self.disk.image(), self.options.mementos.clone())))
+            }
+            Tampering::RestoreImage(number) => {
+                let (image, mementos) = self.images.remove(&number).unwrap_or_default();
+                self.disk.restore(image);
+                if !self.keeps_mementos {
+                    self.options.mementos = mementos;
+                }
+            }
             Tampering::Wipe => {
                 self.disk.restore(Image::default());
                 self.options.mementos.clear();

@@ -103,6 +103,7 @@ impl Teller {
             ["seed", seed] => self.settings.seed = seed.parse().map_err(|_| "a seed is a whole number")?,
             ["latency", span] => self.settings.latency = words::span(span)?,
             ["charged"] => self.settings.charges_for_computing = true,
+            ["keeps-mementos"] => self.settings.keeps_mementos = true,
             ["ragged"] => self.settings.ragged = true,
             ["careful"] => self.settings.careful_edits = true,
             ["radio", size] => self.scenario.heading.camp_bits_per_s = 8.0 * words::size(size)? as f64,

@@ -207,6 +207,25 @@ fn a_kill_just_after_a_late_edits_summary_forgets_nothing_about_its_text() {
 }
 
 #[test]
+fn an_upgrade_destroys_a_text_that_an_earlier_releases_sweep_left() {
+    let mut bed = valley();
+    let case = case(&mut bed);
+    bed.tour();
+    let before = copy_of(&*bed.devices[NORTH].cx.disk);
+    erase_everywhere(&mut bed, &case);
+    let mut disk = copy_of(&*bed.devices[NORTH].cx.disk);
+    for key in before.keys(Table::Bundles, &[]) {
+        disk.put(Table::Bundles, &key, &before.get(Table::Bundles, &key).unwrap());
+    }
+    crate::storage::migrations::mark_outdated(&mut *disk);
+    bed.devices[NORTH].cx.disk = disk;
+    assert_eq!(places(&bed, TEXT), [(NORTH, Table::Bundles)]);
+    bed.restart(NORTH, false);
+    bed.wait(Millis::minutes(1));
+    assert_destroyed(&bed);
+}
+
+#[test]
 fn a_repair_that_loses_the_notices_still_hides_what_was_destroyed() {
     let mut bed = valley();
     let case = case(&mut bed);

@@ -54,6 +54,8 @@ pub(crate) struct Waiting {
     /// Since the last tidying, some write has come to be among those, and some has ceased to be.
     has_gained: bool,
     has_lost: bool,
+    /// A write has added to the ledger of marks.
+    has_new_mark: bool,
     /// Since the first tidying that found each without a position.
     unplaced_since: Waits<UpdateId>,
     /// How many have been taken in since this start.
@@ -117,7 +119,8 @@ impl Waiting {
     pub fn open(disk: &dyn Disk) -> Self {
         let (writes, runs) = Default::default();
         let unplaced_since = Waits::open(disk, "dependencies");
-        let mut waiting = Self { writes, runs, has_gained: true, has_lost: false, unplaced_since, taken: 0 };
+        let mut waiting =
+            Self { writes, runs, has_gained: true, has_lost: false, has_new_mark: false, unplaced_since, taken: 0 };
         disk.each(Table::Waiting, &[], |_, row: Row| waiting.remember(row));
         waiting
     }
@@ -173,9 +176,14 @@ impl Waiting {
         true
     }
 
+    pub fn take_new_mark(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_mark)
+    }
+
     pub fn put(&mut self, disk: &mut dyn Disk, handed: Handed, position: Option<Position>) {
         if Mentions::newly_marked(&handed.write.update).next().is_some() {
             Ledger::note(disk, vec![handed.write.update.id]);
+            self.has_new_mark = true;
         }
         crate::extensions::note_updates(disk, [&handed.write.update]);
         let row = Row { handed, position };

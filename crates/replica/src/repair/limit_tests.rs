@@ -82,6 +82,28 @@ fn assert_older_copy_doubts_its_marks(is_whole_disk: bool) {
 }
 
 #[test]
+fn an_older_folder_doubts_its_marks_on_a_full_drive_and_if_the_mark_was_only_held_back() {
+    for (is_held_back, is_read_only) in [(false, true), (true, false)] {
+        let mut bed = Testbed::new(&[Shelter, Shelter]);
+        let ana = bed.create(LAPTOP, json!({ "name": "Ana Ruiz" }));
+        let older = crate::testbed::copy_of(&*bed.devices[LAPTOP].cx.disk);
+        let writer = if is_held_back { ABSENT } else { LAPTOP };
+        bed.create(writer, json!({ "name": "Bo Chen" }));
+        let mark = bed.edit(writer, ana, json!({ "set": { "withheld": true } })).update;
+        if is_held_back {
+            let handed = crate::member::Outbox::row(&*bed.devices[ABSENT].cx.disk, 1).unwrap();
+            bed.devices[LAPTOP].take_handed(crate::link::LOCAL, handed).unwrap();
+            bed.wait(Millis::minutes(1));
+            assert!(!bed.devices[LAPTOP].log.heads().has(mark) && !bed.devices[LAPTOP].waiting.is_empty());
+        }
+        bed.devices[LAPTOP].cx.disk = older;
+        bed.restart(LAPTOP, is_read_only);
+        bed.wait(Millis::minutes(1));
+        assert_eq!(doubt_about_marks(&mut bed.devices[LAPTOP]), Some(floodline_api::Doubt::Repaired));
+    }
+}
+
+#[test]
 fn an_older_folder_that_lacks_only_the_lifting_of_a_mark_has_no_doubt() {
     let mut bed = Testbed::new(&[Shelter]);
     let ana = bed.create(LAPTOP, json!({ "name": "Ana Ruiz", "withheld": true }));

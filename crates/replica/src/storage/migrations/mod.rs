@@ -21,6 +21,7 @@ mod early_pinning;
 mod horizon;
 pub(crate) mod remerge;
 mod repair_wait;
+mod resweep;
 mod unmarked_stand_ins;
 mod unwatched;
 
@@ -58,6 +59,7 @@ const STEPS: &[Step] = &[
     Whole(|_, _| {}),
     Whole(departed::await_departed_guests),
     Whole(unwatched::await_copies_of_former_leases),
+    Whole(resweep::sweep_erasures_again),
     // Add new steps above this line.
 ];
 
