@@ -9,6 +9,6 @@ Status: fixed
 **Fix.** `Screen` compares each run of up to three words of a name or a place. A run must be likely to be the marked name, and not merely possible, or ordinary places would be hidden.
 A run of a name counts only if two other words are left, so that a namesake with a second surname is still freed by her age.
 
-**Limits.** A sighting at a school that is named after a marked person's namesake gives *Ask at the desk*. A roster's own place is not screened, since that would empty its printed list.
+**Limits.** A sighting at a school that is named after a marked person's namesake gives *Ask at the desk*. A roster's own place [has been screened since](a-marked-name-leaves-in-another-field.md).
 
 **Test.** `a_marked_name_inside_another_persons_name_or_place_is_not_shown`.

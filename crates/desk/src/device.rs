@@ -22,6 +22,7 @@ use crate::on_screen::OnScreen;
 use crate::problem::{Outcome, Problem};
 use crate::rows::Rows;
 use crate::seen::Seen;
+use crate::targets::Target;
 
 /// Small enough that reading a page does not hold up the device's other work.
 const LIST_PAGE: u32 = 250;
@@ -179,12 +180,12 @@ impl Device {
     /// Replaces only the values in `seen`, so that nothing is overwritten unseen.
     pub async fn edit(
         &self,
-        record: RecordId,
+        target: impl Into<Target>,
         mut edit: Edit,
         seen: impl Into<OnScreen>,
         key: String,
     ) -> Outcome<Written> {
-        let OnScreen { updates: seen, unread } = seen.into();
+        let (record, OnScreen { updates: seen, unread }) = (target.into().check(self).await?, seen.into());
         let note =
             self.author.as_ref().and_then(|staff| history::note_of(record, &edit, !seen.is_empty(), staff, &key));
         edit.set.extend(note);
@@ -358,17 +359,23 @@ impl Device {
 
     /// The entries that "do not disclose" may cover, or why this device may lack some.
     pub async fn marks(&self) -> Outcome<Result<MarkLists, Doubt>> {
+        let (lists, doubt) = self.known_marks().await?;
+        Ok(doubt.map_or(Ok(lists), Err))
+    }
+
+    /// The marks that this device knows of, and why it may lack others. With no hub, they are those that one last gave.
+    pub async fn known_marks(&self) -> Outcome<(MarkLists, Option<Doubt>)> {
         let kept = || self.known_marks.lock().unwrap_or_else(PoisonError::into_inner);
         let known = kept().clone();
         let marks: Outcome<Marks> = ask!(self, Request::Marks { known: known.as_ref().map(|known| known.0) }, Marks);
         let Marks { version, entries, own, held_back, doubt } = marks?;
-        Ok(match (doubt, entries.map(Arc::new).or(known.map(|known| known.1))) {
-            (None, Some(entries)) => {
-                *kept() = Some((version, entries.clone()));
-                Ok(MarkLists { entries, own, held_back })
-            }
-            (doubt, _) => Err(doubt.unwrap_or(Doubt::NoAnswer)),
-        })
+        let entries = entries.filter(|entries| doubt.is_none() || !entries.is_empty());
+        let entries = entries.map(Arc::new).or(known.map(|known| known.1));
+        if let (None, Some(entries)) = (doubt, &entries) {
+            *kept() = Some((version, entries.clone()));
+        }
+        let doubt = doubt.or(entries.is_none().then_some(Doubt::NoAnswer));
+        Ok((MarkLists { entries: entries.unwrap_or_default(), own, held_back }, doubt))
     }
 
     pub async fn accept_marks(&self) -> Outcome<()> {

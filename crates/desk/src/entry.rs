@@ -133,6 +133,8 @@ pub struct Entry {
     pub mark: Option<Vec<UpdateId>>,
     /// Its age and sex are as they were first logged, or as a shelter has corrected them.
     pub has_trusted_traits: bool,
+    /// It was made from a card in the tray.
+    pub is_from_a_visitor: bool,
     pub links: BTreeMap<EntryId, Link>,
     /// How a guest stands to the other copies of their row. Only a `Graph` fills it in.
     pub twin: TwinGuest,
@@ -193,7 +195,9 @@ impl Entry {
         let has_revoked_expiry = is_past_expiry(view, now, true);
         let (expired, view) = (has_expired(view, now), &*as_last_imported(view));
         let source = match view.kind {
-            _ if id.guest.is_some() => Source::Guest,
+            Some(Kind::Roster) | None if id.guest.is_some() => Source::Guest,
+            // Any client can write a guest into any record, and the guest would then be shown at that record's place.
+            _ if id.guest.is_some() => return None,
             Some(Kind::Sighting) => Source::Sighting,
             Some(Kind::Person) | None => Source::Report,
             Some(Kind::Roster | Kind::Supply) => return None,
@@ -245,6 +249,7 @@ impl Entry {
             revoked: own_values.into_iter().any(|value| value.revoked),
             mark: view.withheld.get(&mark).cloned().or_else(|| view.pending.contains(&mark).then(Vec::new)),
             has_trusted_traits: false,
+            is_from_a_visitor: guest.is_none() && view.fields.keys().chain(&view.pending).any(|it| it == TOLD_BY),
             links: Link::all_of(&id, view),
             twin: TwinGuest::default(),
             has_casework: [MESSAGE, SAME].iter().any(|prefix| has_field_under(view, &id.mark(prefix))),
@@ -455,8 +460,10 @@ impl Entry {
         ids.filter_map(|id| Self::new(id, view, now)).collect()
     }
 
+    /// The name for a page. Every page names an entry by this call, which tells the access log.
     /// A sighting may have no name, and neither has a record whose create is still on its way.
     pub fn title(&self) -> String {
+        crate::witness::shows(&self.id);
         if self.name.is_empty() { say!("person.name_unknown") } else { self.name.clone() }
     }
 

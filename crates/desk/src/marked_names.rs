@@ -3,12 +3,11 @@
 //! Arranging thousands takes longer than the rest of a search, so a shelter's pages share them until a mark changes.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex, PoisonError};
-
-use floodline_names::{Agreement, Lookalikes};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use crate::device::{Device, MarkLists};
 use crate::entry::EntryId;
+use crate::mentions::NameSet;
 
 #[derive(Default)]
 pub struct MarkedNames {
@@ -18,13 +17,13 @@ pub struct MarkedNames {
     /// Those whose records do not show their marks yet.
     pub held_back: BTreeSet<EntryId>,
     /// Each name that a listed entry has had.
-    names: Mutex<Lookalikes<EntryId>>,
+    names: Mutex<NameSet<EntryId>>,
 }
 
 impl MarkedNames {
     pub fn new(source: MarkLists) -> Self {
         let all = || source.entries.iter().chain(&source.own).chain(&source.held_back);
-        let mut names = Lookalikes::for_marks();
+        let mut names = NameSet::default();
         for marked in all() {
             marked.names.iter().for_each(|name| names.add(name, marked.entry.clone()));
         }
@@ -39,10 +38,8 @@ impl MarkedNames {
             && (own, held_back) == (&lists.own, &lists.held_back)
     }
 
-    /// The listed entries that have had a name which covers this one.
-    pub fn like(&self, name: &str) -> Vec<(EntryId, Agreement)> {
-        let mut names = self.names.lock().unwrap_or_else(PoisonError::into_inner);
-        names.of(name).into_iter().map(|(entry, agreement)| (entry.clone(), agreement)).collect()
+    pub fn names(&self) -> MutexGuard<'_, NameSet<EntryId>> {
+        self.names.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

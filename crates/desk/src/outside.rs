@@ -11,13 +11,15 @@ use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
+use floodline_api::{Coverage, Scope};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::device::Device;
-use crate::privacy::{PublicNews, PublicPerson, PublicResults, kiosk_search};
+use crate::public_search::{PublicNews, PublicPerson, PublicResults, kiosk_search};
+use crate::screened::Screened;
 use crate::seen::{Seen, local};
 
 pub const PUBLIC_SEARCH: &str = "/public/search";
@@ -40,6 +42,33 @@ pub struct PublicQuery {
 pub struct PublicAnswer {
     pub(crate) people: Vec<Told>,
     pub(crate) more: bool,
+    /// A shelter of release 0.3.0 sends none.
+    #[serde(default)]
+    pub(crate) coverage: Covered,
+}
+
+/// How much a search covered. It is the same whatever was asked, and names no device.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Covered {
+    /// Some news has reached the shelter and is not shown yet.
+    pub held_back: bool,
+    /// The device keeps only some records.
+    pub partial: bool,
+    pub camps: Vec<CampAge>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CampAge {
+    pub camp: String,
+    /// Whole hours since its latest news was written. Null if none has arrived, or none can be dated.
+    pub hours: Option<u64>,
+}
+
+impl From<Coverage> for Covered {
+    fn from(Coverage { scope, copy_of: _, news, held_back }: Coverage) -> Self {
+        let camps = news.into_iter().map(|it| CampAge { camp: it.camp, hours: it.age_s.map(|age| age / 3600) });
+        Self { held_back: held_back.is_some(), partial: scope != Scope::AllArrived, camps: camps.collect() }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,7 +102,7 @@ fn when(seen: Seen) -> String {
 }
 
 impl From<PublicResults> for PublicAnswer {
-    fn from(results: PublicResults) -> Self {
+    fn from(PublicResults { people, has_more, coverage }: PublicResults) -> Self {
         let tell = |PublicPerson { name, news }| {
             let news = match news {
                 PublicNews::Safe { age, places } => {
@@ -86,7 +115,8 @@ impl From<PublicResults> for PublicAnswer {
             };
             Told { name, news }
         };
-        Self { people: results.people.into_iter().map(tell).collect(), more: results.has_more }
+        let people = people.into_iter().map(Screened::into_inner).map(tell).collect();
+        Self { people, more: has_more, coverage: coverage.into() }
     }
 }
 

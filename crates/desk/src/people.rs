@@ -462,7 +462,7 @@ pub async fn link(
     keep_check_in(device, one).await?;
     let field = one.mark(&format!("{SAME}{other}"));
     let key = crate::ids::fingerprint([key, &one.record.to_string(), &field]);
-    device.edit(one.record, setting(field, same), seen.to_vec(), key).await
+    device.edit(one, setting(field, same), seen.to_vec(), key).await
 }
 
 /// Notes when a guest was checked in, unless that has been done. Call it before a guest's value is replaced.
@@ -472,7 +472,7 @@ pub async fn keep_check_in(device: &Device, entry: &EntryId) -> Outcome<()> {
         && let Some((field, check_in)) = check_in_note(&view, entry)
     {
         let key = crate::ids::fingerprint([&*entry.to_string(), &check_in.by.to_string()]);
-        device.edit(entry.record, setting(field, serde_json::json!(check_in)), Vec::new(), key).await?;
+        device.edit(entry, setting(field, serde_json::json!(check_in)), Vec::new(), key).await?;
     }
     Ok(())
 }
@@ -496,11 +496,12 @@ impl Entry {
         Ok(Twins::read(device, id.record).await?.and_then(|view| Self::new(id.clone(), &view, now)))
     }
 
-    /// With the record that it is in, for a page that can do nothing without it.
+    /// With the record that it is in, for a page that is about it. The access log takes that page to show it.
     pub async fn open(device: &Device, id: &EntryId) -> Outcome<(RecordView, Self)> {
         let view = device.read(id.record).await?.ok_or_else(Problem::not_here)?;
         let entry = Self::new(id.clone(), &view, device.now()).ok_or_else(Problem::not_here)?;
         let shown = without_hidden_notes(device, vec![entry]).await?.pop();
+        crate::witness::shows(id);
         Ok((view, shown.ok_or_else(Problem::not_here)?))
     }
 }

@@ -1,4 +1,4 @@
-//! What may leave the staff's hands: on the kiosk, on paper, or in a file.
+//! Who must be kept from the public, from volunteers, and off paper and files. `screened` makes outlets ask this file.
 //!
 //! "Do not disclose" protects a person, not a record. Whoever logs a new sighting may not know of the mark, so it
 //! also covers entries that nobody has linked, but that matching would suggest. `Screen` is the one rule for that,
@@ -6,41 +6,39 @@
 //! nobody out.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
-use floodline_api::{Coverage, Found, Place, Scope};
-use floodline_fleet::Role;
-use floodline_names::{Agreement, Lookalikes, compare};
+use floodline_names::fold;
 use serde::{Deserialize, Serialize};
 
-use crate::age::Age;
-use crate::device::{Device, Extent, Purpose, worth_offering};
-use crate::entry::{Entry, EntryId, Source, TOLD_BY};
+use crate::device::Device;
+use crate::entry::{Entry, EntryId};
 use crate::exchange::Twins;
 use crate::marked_names::MarkedNames;
-use crate::news::Person;
+use crate::mentions::NameSet;
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
 use crate::problem::{Outcome, Problem};
-use crate::seen::{FUTURE_S, Seen};
-use crate::tray;
+use crate::screened::Texts;
+use crate::seen::FUTURE_S;
+use crate::tray::{self, Request};
 use crate::unread::Wait;
 
-/// The kiosk does not answer to initials or to one part of a name, so it cannot be used to browse. Nor does it guess.
-const KIOSK_AGREEMENT: Agreement = Agreement::Likely;
-const KIOSK_PEOPLE: usize = 8;
-/// How many hits are looked into at a time, until there are enough people.
-const KIOSK_BATCH: usize = 32;
-/// A name is looked for in a longer text as a run of at most this many words.
-const MAX_WORDS_OF_A_MENTION: usize = 3;
+/// A run of words inside an entry's name is somebody else's only if it leaves this many, so that a namesake with a second
+/// surname can still be freed by their age.
+const WORDS_OF_A_NAME: usize = 2;
 
 /// Decides who is withheld. Keep one for the length of an export: it notices marks and entries that arrive meanwhile.
 #[derive(Default)]
 pub struct Screen {
     marked: Arc<MarkedNames>,
     /// The names of each listed guest's twins, and of the entries that are linked to one, as a list and for looking up.
-    twins: (BTreeSet<(String, EntryId)>, Lookalikes<EntryId>),
-    /// The names on the tray's cards that ask for a mark, as a list and for looking up.
-    asked: (Vec<String>, Lookalikes<()>),
+    twins: (BTreeSet<(String, EntryId)>, NameSet<EntryId>),
+    /// The tray's cards that ask for a mark, and their positions in that list by name.
+    asked: (Vec<Request>, NameSet<usize>),
+    /// It goes by the marks that the device has, even if it may lack others.
+    is_lenient: bool,
+    may_lack_marks: bool,
     withheld_count: u64,
     /// The gravest unread text with which somebody may still be let out, because it goes out with them.
     passes_on: Wait,
@@ -56,6 +54,13 @@ impl Screen {
         Ok(screen)
     }
 
+    /// For warning staff, and for what is not about people. It must let no person out.
+    pub async fn by_known_marks(device: &Device) -> Outcome<Self> {
+        let mut screen = Self { is_lenient: true, ..Self::default() };
+        screen.refresh(device).await?;
+        Ok(screen)
+    }
+
     /// For a file that gives such text word for word.
     pub fn passing_on(self, passes_on: Wait) -> Self {
         Self { passes_on, ..self }
@@ -67,17 +72,24 @@ impl Screen {
 
     async fn refresh(&mut self, device: &Device) -> Outcome<()> {
         // A card's mark is written before the card leaves the tray, so reading in this order misses neither.
-        let asked = device.rows(|rows| Ok(tray::withheld_names(rows))).await?;
-        let source = device.marks().await?.map_err(Problem::may_lack_marks)?;
+        let asked = device.rows(|rows| Ok(tray::requests(rows))).await?;
+        let (source, doubt) = device.known_marks().await?;
+        self.may_lack_marks = doubt.is_some();
+        if let Some(doubt) = doubt.filter(|_| !self.is_lenient) {
+            return Err(Problem::may_lack_marks(doubt));
+        }
         if !self.marked.are_from(&source) {
-            (self.marked, self.twins) = (device.names_in(source), (BTreeSet::new(), Lookalikes::for_marks()));
+            (self.marked, self.twins) = (device.names_in(source), Default::default());
         }
         if asked != self.asked.0 {
-            let mut names = Lookalikes::for_marks();
-            asked.iter().for_each(|name| names.add(name, ()));
+            let mut names = NameSet::default();
+            asked.iter().enumerate().for_each(|(position, request)| names.add(&request.name, position));
             self.asked = (asked, names);
         }
-        self.add_twins(device).await
+        self.add_twins(device).await.or_else(|problem| {
+            self.may_lack_marks = true;
+            if self.is_lenient { Ok(()) } else { Err(problem) }
+        })
     }
 
     /// The device's lists follow the links in records. No record links twin guests, and either may have been renamed.
@@ -101,29 +113,44 @@ impl Screen {
     }
 
     /// The entries that have had a name which covers this one, and that are listed or are a listed guest's twins.
-    fn bearers(&mut self, name: &str) -> impl Iterator<Item = (EntryId, Agreement)> {
-        let twins = self.twins.1.of(name).into_iter().map(|(entry, agreement)| (entry.clone(), agreement));
-        self.marked.like(name).into_iter().chain(twins)
+    fn bearers(&mut self, name: &str) -> Vec<EntryId> {
+        [self.marked.names().like(name), self.twins.1.like(name)].concat()
     }
 
-    /// Those of the entries that may go on paper or into a file, with the graph that tells whose they are.
-    /// Give it a page of entries at a time.
-    pub async fn public(&mut self, device: &Device, mut entries: Vec<Entry>, now: i64) -> Outcome<(Vec<Entry>, Graph)> {
-        let mut graph = Graph::around(device, entries.clone(), now).await?;
-        let mut withheld =
-            self.withheld(device, &mut graph, entries.iter().map(|entry| entry.id.clone()).collect()).await?;
-        for entry in &entries {
-            if self.has_a_marked_name_in_its_place(device, &mut graph, entry).await? {
-                withheld.insert(entry.id.clone());
+    /// Those of these entries, which are in the graph, that may go on paper or into a file.
+    pub async fn let_out(
+        &mut self,
+        device: &Device,
+        graph: &mut Graph,
+        ids: Vec<EntryId>,
+    ) -> Outcome<BTreeSet<EntryId>> {
+        let (withheld, expired) = (self.kept_back(device, graph, &ids).await?, may_have_expired(device, graph, &ids));
+        let mut ids =
+            BTreeSet::from_iter(ids.into_iter().filter(|id| graph.shown(id).is_some() && !expired.contains(id)));
+        self.withheld_count += ids.intersection(&withheld).count() as u64;
+        ids.retain(|id| !withheld.contains(id));
+        self.waiting = in_a_circle_with(graph, &ids, |id| graph.shown(id).is_some_and(|it| it.wait > self.passes_on));
+        ids.retain(|id| !self.waiting.contains(id));
+        ids.iter().for_each(|id| crate::witness::shows_checked(id, None));
+        Ok(ids)
+    }
+
+    /// Those of these entries that a mark covers, and those of anybody who has a protected name in a text of any of their
+    /// entries, as in "Tent 12, with Ana Ruiz".
+    async fn kept_back(&mut self, device: &Device, graph: &mut Graph, ids: &[EntryId]) -> Outcome<BTreeSet<EntryId>> {
+        let mut kept_back = self.withheld(device, graph, ids.to_vec()).await?;
+        let entries = graph.circles(ids).into_iter().flatten().filter_map(|id| graph.get(id));
+        let (texts, mut naming) = (BTreeSet::from_iter(entries.flat_map(Entry::texts)), BTreeSet::new());
+        for text in texts {
+            if !self.protected_in(device, graph, &text, 0).await?.is_empty() {
+                naming.insert(text);
             }
         }
-        let expired = may_have_expired(device, &graph, entries.iter().map(|entry| &entry.id));
-        entries.retain(|entry| graph.shown(&entry.id).is_some() && !expired.contains(&entry.id));
-        self.withheld_count += entries.extract_if(.., |entry| withheld.contains(&entry.id)).count() as u64;
-        let waits = |id: &EntryId| graph.shown(id).is_some_and(|it| it.wait > self.passes_on);
-        let waiting = in_a_circle_with(&graph, entries.iter().map(|entry| &entry.id), waits);
-        self.waiting = entries.extract_if(.., |entry| waiting.contains(&entry.id)).map(|entry| entry.id).collect();
-        Ok((entries, graph))
+        if !naming.is_empty() {
+            let names_somebody = |entry: &Entry| entry.texts().iter().any(|text| naming.contains(text));
+            kept_back.extend(in_a_circle_with(graph, ids, |id| graph.get(id).is_some_and(names_somebody)));
+        }
+        Ok(kept_back)
     }
 
     /// How many entries `public` has left out because of a mark.
@@ -135,7 +162,7 @@ impl Screen {
     pub fn marks_like(&mut self, entry: &Entry) -> BTreeSet<EntryId> {
         let mut bearers = BTreeSet::new();
         for name in &entry.names {
-            bearers.extend(self.bearers(name).map(|(bearer, _)| bearer));
+            bearers.extend(self.bearers(name));
         }
         bearers
     }
@@ -154,7 +181,7 @@ impl Screen {
             let words: Vec<_> = relative.split_whitespace().collect();
             let mut bearers = BTreeSet::new();
             for name in words.windows(2).chain(words.windows(3)).chain([&words[..]]) {
-                bearers.extend(self.bearers(&name.join(" ")).map(|(bearer, _)| bearer));
+                bearers.extend(self.bearers(&name.join(" ")));
             }
             graph.look_up(device, bearers.clone()).await?;
             if !self.has_a_mark(graph, &bearers) {
@@ -166,36 +193,42 @@ impl Screen {
         Ok(all)
     }
 
-    /// Whether an entry's place tells where a marked person is, as in "Tent 12, with Ana Ruiz". A guest's is the roster's.
-    async fn has_a_marked_name_in_its_place(
+    /// The entries that are or were marked, or linked to a mark, and whose names are in this text.
+    pub fn marks_in(&mut self, text: &str) -> BTreeSet<EntryId> {
+        let mentions = self.marked.names().mentions(text, 0).into_iter().chain(self.twins.1.mentions(text, 0));
+        mentions.map(|mention| mention.of).collect()
+    }
+
+    /// Where a text has the name of a protected person, with `spare` other words beside it. The coordinator has named the
+    /// camps, so their names are nobody's.
+    pub async fn protected_in(
         &mut self,
         device: &Device,
         graph: &mut Graph,
-        entry: &Entry,
-    ) -> Outcome<bool> {
-        Ok(entry.source != Source::Guest && self.names_somebody(device, graph, &entry.place.name, 0).await?)
-    }
-
-    /// Whether some neighbouring words of a text are likely to be a marked person's name, and leave `spare` others.
-    async fn names_somebody(&mut self, device: &Device, graph: &mut Graph, text: &str, spare: usize) -> Outcome<bool> {
-        let words = Vec::from_iter(
-            text.split(|it: char| it.is_whitespace() || ",;()/&+،、，".contains(it)).filter(|it| !it.is_empty()),
-        );
-        let mut bearers = BTreeSet::new();
-        let longest = MAX_WORDS_OF_A_MENTION.min(words.len().saturating_sub(spare));
-        for run in (1..=longest).flat_map(|length| words.windows(length)) {
-            let (name, least) = (run.join(" "), if run.len() == 1 { Agreement::Same } else { Agreement::Likely });
-            if self.asked.1.of(&name).iter().any(|&(_, agreement)| agreement >= least) {
-                return Ok(true);
-            }
-            bearers.extend(self.bearers(&name).filter(|it| it.1 >= least).map(|it| it.0));
+        text: &str,
+        spare: usize,
+    ) -> Outcome<Vec<Range<usize>>> {
+        let mut found = Vec::from_iter(self.asked.1.mentions(text, spare).into_iter().map(|mention| mention.at));
+        let mut mentions = self.marked.names().mentions(text, spare);
+        mentions.extend(self.twins.1.mentions(text, spare));
+        if !mentions.is_empty() {
+            let looked_up = graph.look_up(device, mentions.iter().map(|mention| mention.of.clone()).collect()).await;
+            let is_unknown = looked_up.is_err() || graph.cut_short;
+            looked_up.or_else(|problem| if self.is_lenient { Ok(()) } else { Err(problem) })?;
+            mentions.retain(|mention| is_unknown || self.has_a_mark(graph, &[mention.of.clone()].into()));
+            found.extend(mentions.into_iter().map(|mention| mention.at));
         }
-        graph.look_up(device, bearers.clone()).await?;
-        Ok(self.has_a_mark(graph, &bearers))
+        found.retain(|at| device.handle.fleet().camps.iter().all(|camp| fold(camp) != fold(&text[at.clone()])));
+        Ok(found)
     }
 
     /// Those of these entries, which are in the graph, that a mark covers.
-    async fn withheld(&mut self, device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> Outcome<BTreeSet<EntryId>> {
+    pub async fn withheld(
+        &mut self,
+        device: &Device,
+        graph: &mut Graph,
+        ids: Vec<EntryId>,
+    ) -> Outcome<BTreeSet<EntryId>> {
         // The marks are read after the entries, so they are at least as new.
         self.refresh(device).await?;
         let mut alike = BTreeMap::<EntryId, BTreeSet<EntryId>>::new();
@@ -207,7 +240,11 @@ impl Screen {
         let mut named = BTreeSet::new();
         for id in alike.keys() {
             for name in graph.known(id).map(|entry| entry.names.clone()).unwrap_or_default() {
-                if !self.asked.1.of(&name).is_empty() || self.names_somebody(device, graph, &name, 2).await? {
+                let cards = self.asked.1.like(&name);
+                let is_asked_for = |entry| cards.iter().any(|&card| card_covers(&self.asked.0[card].sex, entry));
+                if graph.known(id).is_some_and(is_asked_for)
+                    || !self.protected_in(device, graph, &name, WORDS_OF_A_NAME).await?.is_empty()
+                {
                     named.insert(id.clone());
                 }
             }
@@ -247,6 +284,9 @@ impl Screen {
         let marked: Vec<_> = theirs.iter().filter(|id| self.is_marked(graph, id)).collect();
         // Any of the person's entries may have the right age and sex, whichever of them has the name.
         let could_be = theirs.iter().any(|other| match (graph.known(id), graph.known(other)) {
+            (Some(entry), Some(card)) if card.is_from_a_visitor && card.has_trusted_traits => {
+                card_covers(&card.sex, entry)
+            }
             (Some(entry), Some(other)) if entry.has_trusted_traits && other.has_trusted_traits => {
                 entry.could_be(other.ages, &other.sex, YEARS_OUT_FOR_A_STRANGER)
             }
@@ -254,6 +294,12 @@ impl Screen {
         });
         could_be && marked.into_iter().any(|marked| !is_ruled_out(graph, id, other) && !is_ruled_out(graph, id, marked))
     }
+}
+
+/// Whether a visitor's card that gives this sex covers an entry with a like name. The rule is the same while the card waits
+/// and once it is a record. Age frees nobody, since staff have often guessed an age that the visitor knows.
+fn card_covers(sex: &str, entry: &Entry) -> bool {
+    !entry.has_trusted_traits || !matches!((&*entry.sex, sex), ("f", "m") | ("m", "f"))
 }
 
 /// Those of these entries whose circles have any entry that passes the test, which is made once for each.
@@ -269,7 +315,7 @@ fn in_a_circle_with<'a>(
 
 /// Those of these entries of whose person some entry has expired by the latest time that it may be, or on a revoked
 /// device's word. Staff still see such a person.
-fn may_have_expired<'a>(
+pub fn may_have_expired<'a>(
     device: &Device,
     graph: &'a Graph,
     ids: impl IntoIterator<Item = &'a EntryId>,
@@ -299,307 +345,36 @@ pub async fn cautions(device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> 
         return Ok(BTreeMap::new());
     }
     graph.look_up(device, ids.iter().cloned().collect()).await?;
-    let withheld = Screen::default().withheld(device, graph, ids.clone()).await.ok();
+    let mut screen = Screen { is_lenient: true, ..Screen::default() };
+    let withheld = screen.withheld(device, graph, ids.clone()).await.ok();
     let marked = in_a_circle_with(graph, &ids, |id| graph.known(id).is_some_and(Entry::is_withheld));
+    let is_covered = |id: &EntryId| withheld.as_ref().is_some_and(|withheld| withheld.contains(id));
     let caution = |id: &EntryId| match &withheld {
         _ if marked.contains(id) => Some(Caution::Marked),
-        Some(withheld) => withheld.contains(id).then_some(Caution::Alike),
-        None => Some(Caution::CannotTell),
+        Some(_) if !screen.may_lack_marks => is_covered(id).then_some(Caution::Alike),
+        _ => Some(Caution::CannotTell),
     };
-    Ok(crate::witness::shown(ids.iter().filter_map(|id| Some((id.clone(), caution(id)?))).collect()))
+    // The log goes by the marks that are known, whatever others the device may lack.
+    ids.iter()
+        .for_each(|id| crate::witness::shows_checked(id, caution(id).max(is_covered(id).then_some(Caution::Alike))));
+    Ok(ids.iter().filter_map(|id| Some((id.clone(), caution(id)?))).collect())
 }
 
 /// Those of these entries whose pages could tell where a protected person is: the entries that the kiosk would withhold,
-/// and those of anybody who has a marked name in one of their places, or imported text that nobody has read, which may
+/// and those of anybody who has a marked name in one of their texts, or imported text that nobody has read, which may
 /// ask for a mark. It fails if this device may lack a mark.
 pub async fn revealing(device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> Outcome<BTreeSet<EntryId>> {
-    let mut screen = Screen::default();
     graph.look_up(device, ids.iter().cloned().collect()).await?;
-    let mut revealing = screen.withheld(device, graph, ids.clone()).await?;
-    let places_of = |id| graph.get(id).into_iter().flat_map(|entry| &entry.places).map(Place::to_string);
-    let places = BTreeSet::from_iter(graph.circles(&ids).into_iter().flatten().flat_map(places_of));
-    let mut naming = BTreeSet::new();
-    for place in places {
-        if screen.names_somebody(device, graph, &place, 0).await? {
-            naming.insert(place);
-        }
-    }
-    let reveals = |entry: &Entry| {
-        (entry.wait > Wait::Nothing && !entry.expired) || entry.places.iter().any(|it| naming.contains(&it.to_string()))
-    };
+    let mut revealing = Screen::default().kept_back(device, graph, &ids).await?;
+    let reveals = |entry: &Entry| entry.wait > Wait::Nothing && !entry.expired;
     revealing.extend(in_a_circle_with(graph, &ids, |id| graph.get(id).is_some_and(reveals)));
     Ok(revealing)
 }
 
 /// "Not them" frees only the person of whom a shelter said it.
-fn is_ruled_out(graph: &Graph, one: &EntryId, other: &EntryId) -> bool {
+pub fn is_ruled_out(graph: &Graph, one: &EntryId, other: &EntryId) -> bool {
     let theirs = graph.certainly(other);
     graph.certainly(one).into_iter().any(|ours| theirs.iter().any(|theirs| graph.are_ruled_apart(ours, theirs)))
-}
-
-/// All that a kiosk page is given.
-pub struct PublicPerson {
-    pub name: String,
-    pub news: PublicNews,
-}
-
-impl PublicPerson {
-    /// Whether the two have one name and age, and were at the same places at about the same times.
-    fn repeats(&self, other: &Self) -> bool {
-        let (PublicNews::Safe { age, places }, PublicNews::Safe { age: theirs, places: others }) =
-            (&self.news, &other.news)
-        else {
-            return false;
-        };
-        let is_same = |((place, seen), (other, at)): (&(Place, Seen), &(Place, Seen))| {
-            place.key() == other.key() && seen.from.abs_diff(at.from) <= tray::SAME_TIME_WITHIN_S
-        };
-        (&self.name, age, places.len()) == (&other.name, theirs, others.len()) && places.iter().zip(others).all(is_same)
-    }
-}
-
-pub enum PublicNews {
-    Safe {
-        /// The lowest and the highest.
-        age: (u32, u32),
-        /// Each place with its time. There are several if it is not known which is the latest.
-        places: Vec<(Place, Seen)>,
-    },
-    Missing {
-        at: i64,
-    },
-    /// The same for a child, an injury, a death and an unknown age, so that it is no sign of any one of them.
-    AskAtTheDesk,
-}
-
-/// All that a kiosk page is told of a search.
-pub struct PublicResults {
-    pub people: Vec<PublicPerson>,
-    /// There are more people than the kiosk shows. Those who are withheld do not count.
-    pub has_more: bool,
-    pub coverage: Coverage,
-}
-
-/// A withheld person is left out, exactly as if there were no news of them.
-pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<PublicResults> {
-    let (mut screen, mut graph) = (Screen::open(device).await?, Graph::new(now));
-    let mut namesakes = BTreeMap::new();
-    // Thousands can have a single word among others. They are read only if somebody who is shown has that word alone.
-    let least = if worth_offering(name) == Agreement::OnePart { KIOSK_AGREEMENT } else { worth_offering(name) };
-    let mut extents = Extent::IN_TURN.into_iter();
-    let (people, coverage) = loop {
-        let extent = extents.next().unwrap_or(Extent::All);
-        let found = Namesakes::find(device, &mut namesakes, (name, least), extent, Purpose::Showing, now).await?;
-        let people = first_public(device, &mut screen, &mut graph, name, found).await?;
-        if people.len() > KIOSK_PEOPLE || found.is_all_read {
-            break (people, found.coverage.clone());
-        }
-    };
-    let (mut shown, has_more) = (Vec::new(), people.len() > KIOSK_PEOPLE);
-    for person in people.into_iter().take(KIOSK_PEOPLE) {
-        let mut news = news_among_namesakes(device, &mut graph, &person, &mut namesakes).await?;
-        for entry in person.latest() {
-            if screen.has_a_marked_name_in_its_place(device, &mut graph, entry).await? {
-                news = PublicNews::AskAtTheDesk;
-            }
-        }
-        // Two shelters that were apart may both have accepted one visitor's draft.
-        let public = PublicPerson { name: person.principal().title(), news };
-        let is_a_double = shown.iter().any(|it| public.repeats(it))
-            && device.read(person.principal().id.record).await?.is_some_and(|it| it.fields.contains_key(TOLD_BY));
-        if !is_a_double {
-            shown.push(public);
-        }
-    }
-    Ok(PublicResults { people: shown, has_more, coverage })
-}
-
-/// The first people who have this name and are not withheld. There are more than the kiosk shows, or else no others.
-async fn first_public(
-    device: &Device,
-    screen: &mut Screen,
-    graph: &mut Graph,
-    name: &str,
-    found: &Namesakes,
-) -> Outcome<Vec<Person>> {
-    let is_sought = |entry: &&Entry| entry.names.iter().any(|theirs| compare(name, theirs) >= KIOSK_AGREEMENT);
-    let (mut departed, present): (Vec<_>, Vec<_>) =
-        found.entries.iter().filter(is_sought).partition(|it| it.left.is_some());
-    // Whoever is still there comes first, and may be among those that have not been read.
-    departed.retain(|_| found.is_all_read);
-    let (mut public, mut people) = (Vec::new(), Vec::new());
-    for batch in present.chunks(KIOSK_BATCH).chain(departed.chunks(KIOSK_BATCH)) {
-        // Somebody who has moved on is not listed again for each roster that they have left.
-        if batch[0].left.is_some() && !people.is_empty() {
-            break;
-        }
-        let ids: Vec<_> = batch.iter().map(|entry| entry.id.clone()).collect();
-        graph.add_new(device, batch.iter().copied()).await?;
-        let withheld = screen.withheld(device, graph, ids.clone()).await?;
-        let expired = may_have_expired(device, graph, &ids);
-        public.extend(ids.into_iter().filter(|id| !withheld.contains(id) && !expired.contains(id)));
-        people = graph.people(&public);
-        if people.len() > KIOSK_PEOPLE {
-            break;
-        }
-    }
-    Ok(people)
-}
-
-/// More namesakes can only turn news into "ask at the desk". So they are read until they do, or else until all have been.
-async fn news_among_namesakes(
-    device: &Device,
-    graph: &mut Graph,
-    person: &Person,
-    namesakes: &mut KnownNamesakes,
-) -> Outcome<PublicNews> {
-    let mut news = public_news(person, &Around::NOBODY);
-    for extent in Extent::IN_TURN {
-        if matches!(news, PublicNews::AskAtTheDesk) {
-            break;
-        }
-        let around = Around::find(device, graph, person, namesakes, extent).await?;
-        news = public_news(person, &around);
-        if around.is_all_read {
-            return Ok(news);
-        }
-    }
-    // Reading tens of thousands would let anybody keep the device busy for seconds.
-    Ok(PublicNews::AskAtTheDesk)
-}
-
-fn public_news(person: &Person, around: &Around) -> PublicNews {
-    let is_doubtful = person.latest().iter().any(|entry| entry.disputed || entry.status() == "unknown")
-        || person.latest().iter().any(|entry| !entry.span().is_known())
-        || person.entries.iter().any(|entry| entry.revoked);
-    let only_missing = person.entries.iter().all(|entry| entry.status() == "missing");
-    match (person.status(), person.age()) {
-        _ if around.has_a_death || is_doubtful => PublicNews::AskAtTheDesk,
-        ("missing", _) if only_missing && !around.lacks_their_news => PublicNews::Missing { at: person.latest()[0].at },
-        _ if person.latest().iter().any(|entry| entry.place_is_stale) => PublicNews::AskAtTheDesk,
-        ("alive" | "sheltered", Some(age)) if !around.has_a_child && around.is_complete => {
-            let mut places: Vec<(Place, Seen)> = Vec::new();
-            for entry in person.latest() {
-                if places.iter().all(|(place, _)| place.key() != entry.place.key()) {
-                    places.push((entry.place.clone(), entry.time_seen().unwrap_or(entry.span())));
-                }
-            }
-            let aged = [person.principal()].into_iter().chain(&person.entries).find(|entry| entry.age.is_some());
-            let highest = if let Some(Age::Years(_, highest)) = aged.map(|entry| entry.ages) { highest } else { age };
-            PublicNews::Safe { age: (age, highest), places }
-        }
-        _ => PublicNews::AskAtTheDesk,
-    }
-}
-
-/// The entries under names like one name, the most alike first.
-struct Namesakes {
-    entries: Vec<Entry>,
-    extent: Extent,
-    /// No greater extent would give more.
-    is_all_read: bool,
-    /// Nothing is missing, apart from what a greater extent would give.
-    is_complete: bool,
-    coverage: Coverage,
-}
-
-type KnownNamesakes = BTreeMap<(String, Agreement), Namesakes>;
-
-impl Namesakes {
-    /// Those whose names agree at `least` so well. It searches only if more are wanted than are `known`.
-    async fn find<'a>(
-        device: &Device,
-        known: &'a mut KnownNamesakes,
-        (name, least): (&str, Agreement),
-        extent: Extent,
-        purpose: Purpose,
-        now: i64,
-    ) -> Outcome<&'a Self> {
-        let key = (name.to_owned(), least);
-        if known.get(&key).is_none_or(|it| !it.is_all_read && it.extent < extent) {
-            let found = Self::of(device, device.agreeing(name, least, extent, purpose).await?, extent, now);
-            match known.get_mut(&key) {
-                // The hub did not answer in time.
-                Some(fewer) if fewer.coverage.scope != found.coverage.scope => {
-                    (fewer.is_all_read, fewer.is_complete) = (true, false);
-                }
-                _ => _ = known.insert(key.clone(), found),
-            }
-        }
-        Ok(&known[&key])
-    }
-
-    fn of(device: &Device, found: Found, extent: Extent, now: i64) -> Self {
-        let has_leads = found.hits.iter().any(|hit| hit.summary.is_none());
-        // A shelter covers less than all only after a repair, when it leaves earlier records out.
-        let is_shelter = device.handle.claims().role == Role::Shelter;
-        let is_covered =
-            found.coverage.scope == Scope::AllArrived || (found.coverage.scope == Scope::Recent && !is_shelter);
-        Self {
-            entries: found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect(),
-            extent,
-            is_all_read: !found.more || extent == Extent::All,
-            is_complete: (!found.more || extent < Extent::All) && !has_leads && is_covered,
-            coverage: found.coverage,
-        }
-    }
-}
-
-/// What is said of a person, and of everybody who could be them.
-struct Around {
-    has_a_death: bool,
-    has_a_child: bool,
-    /// No entry that could say otherwise was out of reach.
-    is_complete: bool,
-    /// One that is linked to the person was.
-    lacks_their_news: bool,
-    /// Otherwise it is of only the first namesakes, and can justify nothing but "ask at the desk".
-    is_all_read: bool,
-}
-
-impl Around {
-    /// What is known before any namesake has been read.
-    const NOBODY: Self =
-        Self { has_a_death: false, has_a_child: false, is_complete: true, lacks_their_news: false, is_all_read: false };
-
-    async fn find(
-        device: &Device,
-        graph: &mut Graph,
-        person: &Person,
-        namesakes: &mut KnownNamesakes,
-        extent: Extent,
-    ) -> Outcome<Self> {
-        let (own, mut ids, mut is_complete, mut is_all_read) = (&person.principal().id, Vec::new(), true, true);
-        for name in person.entries.iter().flat_map(|entry| &entry.names).collect::<BTreeSet<_>>() {
-            let sought = (name.as_str(), worth_offering(name));
-            let found = Namesakes::find(device, namesakes, sought, extent, Purpose::Screening, graph.now()).await?;
-            let could_be_them = |other: &&Entry| {
-                person.entries.iter().any(|entry| entry.could_be(other.ages, &other.sex, YEARS_OUT_FOR_A_STRANGER))
-            };
-            let alike = Vec::from_iter(found.entries.iter().filter(could_be_them));
-            ids.extend(alike.iter().map(|entry| entry.id.clone()));
-            graph.add_new(device, alike).await?;
-            is_complete &= found.is_complete;
-            is_all_read &= found.is_all_read;
-        }
-
-        let linked = graph.possibly(own);
-        is_complete &= !graph.cut_short && linked.iter().all(|id| graph.get(id).is_some());
-        let others = ids.iter().filter(|id| !linked.contains(id) && !is_ruled_out(graph, own, id));
-        let others = graph.circles(others).into_iter().flatten();
-        let has_lost_age = linked.iter().filter_map(|id| graph.get(id)).any(|entry| entry.has_lost_age);
-        let all: Vec<_> = others.chain(linked).filter_map(|id| graph.get(id)).collect();
-        let earliest = device.handle.time().earliest;
-        Ok(Self {
-            has_a_death: all.iter().any(|entry| entry.says("dead") || entry.may_have_bad_news)
-                // Text that nobody has read may tell of one.
-                || all.iter().any(|entry| entry.wait > Wait::Nothing && !entry.expired),
-            has_a_child: has_lost_age || all.iter().any(|entry| entry.may_be_a_child(earliest)),
-            is_complete,
-            lacks_their_news: !graph.absent(person).is_empty(),
-            is_all_read,
-        })
-    }
 }
 
 #[cfg(test)]
@@ -621,6 +396,6 @@ mod tests {
         let lifted = screen(MarkLists { entries: listed.clone().into(), ..MarkLists::default() });
         let mut held_back = screen(MarkLists { held_back: listed, ..MarkLists::default() });
         assert!(held_back.is_marked(&graph, &entry.id) && !lifted.is_marked(&graph, &entry.id));
-        assert_eq!(Vec::from_iter(held_back.bearers("Ana Ruiz")), [(entry.id, Agreement::Same)]);
+        assert_eq!(held_back.bearers("Ana Ruiz"), [entry.id]);
     }
 }

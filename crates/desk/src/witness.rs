@@ -1,18 +1,17 @@
 //! Puts into the access log what an answer gives away, before that answer leaves.
 //!
-//! No page has to ask for this. A download is known by its header, and a protected person by the warning that every page
-//! gets for them from `privacy::cautions`.
+//! No page has to ask for this. A download is known by its header. An entry is known by [`shows`], which is called for
+//! whichever entry a page names or opens, and is logged if `privacy` finds that it is protected.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use axum::extract::{MatchedPath, Request};
-use axum::http::{Method, header};
+use axum::extract::Request;
+use axum::http::header;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use floodline_api::Permission;
 use floodline_node::Act;
-use percent_encoding::percent_decode_str;
 
 use crate::entry::EntryId;
 use crate::people::Graph;
@@ -20,21 +19,25 @@ use crate::privacy::{Caution, cautions};
 use crate::problem::Problem;
 use crate::visit::Visit;
 
+/// What is known of an entry that an answer shows.
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Unchecked,
+    Checked(Option<Caution>),
+}
+
 tokio::task_local! {
-    static SHOWN: RefCell<BTreeMap<EntryId, Caution>>;
+    static SHOWN: RefCell<BTreeMap<EntryId, Standing>>;
 }
 
-/// Notes that the answer to this task's request shows these entries.
-pub fn shown(cautions: BTreeMap<EntryId, Caution>) -> BTreeMap<EntryId, Caution> {
-    let _ = SHOWN.try_with(|shown| shown.borrow_mut().extend(cautions.clone()));
-    cautions
+/// Notes that the answer to this task's request shows something of an entry.
+pub fn shows(entry: &EntryId) {
+    let _ = SHOWN.try_with(|shown| _ = shown.borrow_mut().entry(entry.clone()).or_insert(Standing::Unchecked));
 }
 
-/// The entry whose history, photo or form is asked for. Those pages have no warning.
-fn entry_of_a_subpage(request: &Request) -> Option<EntryId> {
-    let route = request.extensions().get::<MatchedPath>()?.as_str();
-    let is_one = request.method() == Method::GET && route.starts_with("/records/{entry}/");
-    percent_decode_str(request.uri().path().split('/').nth(2).filter(|_| is_one)?).decode_utf8_lossy().parse().ok()
+/// The same for an entry that has just been checked, so that it need not be again.
+pub fn shows_checked(entry: &EntryId, caution: Option<Caution>) {
+    let _ = SHOWN.try_with(|shown| shown.borrow_mut().insert(entry.clone(), Standing::Checked(caution)));
 }
 
 /// Answers a request that has been admitted with this permission. What cannot be logged is not sent.
@@ -42,32 +45,35 @@ pub async fn answer(visit: &Visit, permission: Permission, request: Request, nex
     if visit.staff.is_none() {
         return next.run(request).await;
     }
-    let entry = entry_of_a_subpage(&request);
     let answering = SHOWN.scope(RefCell::default(), async {
         let response = next.run(request).await;
-        if let Some(entry) = entry.filter(|_| response.status().is_success())
-            && cautions(&visit.device, &mut Graph::new(visit.device.now()), vec![entry.clone()]).await.is_err()
-        {
-            shown([(entry, Caution::CannotTell)].into());
+        // A volunteer's pages have had protected people taken out.
+        if response.status().is_redirection() || !visit.may(Permission::Read) {
+            return (response, BTreeMap::new());
         }
+        let unchecked = SHOWN.with(|shown| {
+            Vec::from_iter(shown.borrow().iter().filter(|it| *it.1 == Standing::Unchecked).map(|it| it.0.clone()))
+        });
+        // An entry that stays unchecked is logged as such.
+        let _ = cautions(&visit.device, &mut Graph::new(visit.device.now()), unchecked).await;
         (response, SHOWN.with(RefCell::take))
     });
     let (response, shown) = answering.await;
-    if !response.status().is_success() {
-        return response;
-    }
     let (path, mut acts) = (visit.uri.path(), Vec::new());
-    if response.headers().contains_key(header::CONTENT_DISPOSITION) && permission != Permission::Browse {
-        acts.push((Act::Exported, path.into()));
-    } else if path.ends_with("/print") {
-        acts.push((Act::Printed, path.into()));
+    if response.status().is_success() {
+        if response.headers().contains_key(header::CONTENT_DISPOSITION) && permission != Permission::Browse {
+            acts.push((Act::Exported, path.into()));
+        } else if path.ends_with("/print") {
+            acts.push((Act::Printed, path.into()));
+        }
     }
-    // A volunteer's pages have had these people taken out.
-    for (entry, caution) in shown.into_iter().filter(|_| visit.may(Permission::Read)) {
-        acts.push((
-            if caution == Caution::CannotTell { Act::SawUnscreened } else { Act::SawProtected },
-            entry.to_string(),
-        ));
+    for (entry, standing) in shown {
+        let act = match standing {
+            Standing::Checked(None) => continue,
+            Standing::Checked(Some(Caution::Marked | Caution::Alike)) => Act::SawProtected,
+            Standing::Checked(Some(Caution::CannotTell)) | Standing::Unchecked => Act::SawUnscreened,
+        };
+        acts.push((act, entry.to_string()));
     }
     match visit.desk.handle.log_acts(&visit.actor(), acts).await {
         Ok(()) => response,

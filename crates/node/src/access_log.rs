@@ -190,7 +190,7 @@ impl Handle {
         let write = move |rows: &mut DeskRows| events.iter().try_for_each(|event| rows.log(event));
         match self.desk(write.clone()).await {
             Ok(written) => written?,
-            // The write that finds the drive full fails. From then on the device keeps the log in memory.
+            // The write that finds the drive full fails. From then on the device keeps events in its `LogReserve`.
             Err(_) => self.desk(write).await??,
         }
         let mut recent = recent.lock();

@@ -13,6 +13,7 @@ use crate::background::Background;
 use crate::group_commit::GroupCommit;
 use crate::handle::{AfterSync, Answer, Errand};
 use crate::last_heard::LastHeard;
+use crate::log_reserve::LogReserve;
 use crate::recovery::StoreFolder;
 use crate::revocation::RevocationWatch;
 use crate::turns::Turns;
@@ -233,10 +234,15 @@ impl Device {
         self.open_files = Some(store.open_files());
         unsaved.apply_to(&self.folder.path, &mut store);
         restore_notices(&self.folder.path, &mut store).map_err(|error| failure_of(error.into()))?;
+        let mut reserve = self.log_reserve();
+        let is_restored = reserve.restore(&mut store).is_ok();
         let commits = GroupCommit::default();
         let (mut replica, mut clients) =
             (self.open_replica(Box::new(commits.over(store, self.surroundings.pulse())), false)?, Clients::default());
         std::mem::take(unsaved).lower_flag(&self.folder.path, &mut replica).map_err(failure_of)?;
+        if is_restored && self.surroundings.has_own_clock() {
+            reserve.renew();
+        }
         loop {
             let turned = self.turn(&mut replica, &mut clients, &commits).and_then(|()| match self.is_stopping {
                 true => Ok(()),
@@ -249,6 +255,10 @@ impl Device {
                 return Ok(());
             }
         }
+    }
+
+    fn log_reserve(&self) -> LogReserve {
+        LogReserve::in_folder(&self.folder.path, crate::store_key(&self.folder.enrolment))
     }
 
     /// Between two turns, serves one background request if it may, and otherwise sleeps until there is work.
@@ -288,9 +298,12 @@ impl Device {
             restore_notices(folder, &mut *disk)
                 .and_then(|()| unsaved.raise_flag(folder))
                 .map_err(|error| failure_of(error.into()))?;
+            let mut reserve = self.log_reserve();
+            // Events that do not fit stay in the reserve.
+            let _ = reserve.restore(&mut *disk);
             let (mut replica, mut clients) = (self.open_replica(disk, true)?, Clients::default());
             loop {
-                let turned = self.read_only_turn(&mut replica, &mut clients, unsaved);
+                let turned = self.read_only_turn(&mut replica, &mut clients, unsaved, &mut reserve);
                 if turned != Ok(true) {
                     self.dismiss(clients, turned.as_ref().err().unwrap_or(&DiskError::Full));
                     self.surroundings.reset(&DiskError::Full);
@@ -317,6 +330,7 @@ impl Device {
         replica: &mut Replica,
         clients: &mut Clients,
         unsaved: &Unsaved,
+        reserve: &mut LogReserve,
     ) -> Result<bool, DiskError> {
         self.surroundings.deliver(replica);
         let refusal = self.unrepaired.as_ref().map_or(DiskError::Full, |store| store.refusal.clone());
@@ -331,7 +345,10 @@ impl Device {
                     clients.ask(replica, *request, session, Client { answer, call: None, read: None });
                 }
                 Some(Errand::Work(work)) => match unsaved.refuse_during(|| work(Ok(replica))) {
-                    (tell, refused) if refused.is_empty() => clients.work.extend(tell),
+                    (tell, refused) if refused.is_empty() => match reserve.keep(unsaved.take_events()) {
+                        Ok(()) => clients.work.extend(tell),
+                        Err(failure) => tell.into_iter().for_each(|tell| tell(Err(failure.clone().into()))),
+                    },
                     (tell, refused) => {
                         tell.into_iter().for_each(|tell| tell(Err(refusal.clone().into())));
                         if refused != [Table::Desk].into() {

@@ -27,6 +27,7 @@ mod key_files;
 mod keyring;
 mod known_devices;
 mod last_heard;
+mod log_reserve;
 mod mementos;
 mod node;
 mod recovery;

@@ -97,6 +97,8 @@ struct Changes {
     rows: BTreeMap<(Table, Vec<u8>), Option<Vec<u8>>>,
     /// The names of the files that are due for new notices.
     notices_due: Vec<String>,
+    /// The rows of the access log's new events, which are due in its reserve.
+    events_due: Vec<(Vec<u8>, Vec<u8>)>,
     /// While changes are being refused, the tables for which any have been.
     refused: Option<BTreeSet<Table>>,
     /// These are all the changes since the flag was raised.
@@ -118,6 +120,10 @@ impl Unsaved {
             self.changes().is_complete = true;
         }
         floodline_platform::sync_folder(folder)
+    }
+
+    pub fn take_events(&self) -> Vec<(Vec<u8>, Vec<u8>)> {
+        std::mem::take(&mut self.changes().events_due)
     }
 
     /// Even an empty file may not fit, and reads must go on then too.
@@ -201,6 +207,9 @@ impl<D> UnsavedDisk<D> {
             return false;
         }
         changes.rows.insert((table, key.to_vec()), value.map(Vec::from));
+        if changes.refused.is_some() && table == Table::Desk && key.starts_with(crate::access_log::EVENTS) {
+            changes.events_due.extend(value.map(|value| (key.to_vec(), value.to_vec())));
+        }
         if let (Table::Notices, Some(value)) = (table, value)
             && floodline_replica::is_key_of_a_ruling(key)
         {

@@ -30,7 +30,7 @@ pub struct Web {
     listen: SocketAddr,
     /// The site's name, as in find.example.org. Requests for any other are refused
     #[arg(long, value_name = "NAME")]
-    host: Option<String>,
+    host: Option<floodline_desk::SiteName>,
     /// Serve HTTPS with this chain of certificates, in PEM. It is read again each minute
     #[arg(long, value_name = "FILE", requires_all = ["key", "host"])]
     certificate: Option<PathBuf>,
@@ -59,7 +59,7 @@ impl Web {
         let is_narrow = Tokens::stated_scope(token) == Some(AccessScope::Search);
         ensure!(is_narrow, "a site that faces the internet takes only a token with the scope `search`: {advice}");
         let identity = match (self.certificate, self.key, &self.host) {
-            (Some(certificate), Some(key), Some(host)) => Some(Identity::load(certificate, key, host)?),
+            (Some(certificate), Some(key), Some(host)) => Some(Identity::load(certificate, key, host.as_str())?),
             _ => None,
         };
         let (log, _flusher) = Log::start()?;

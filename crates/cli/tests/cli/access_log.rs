@@ -8,7 +8,7 @@ use crate::site::Site;
 use crate::strangers::browse;
 
 /// Each event's who, act, subject and detail, oldest first.
-fn events(site: &Site, device: &str) -> Vec<String> {
+pub fn events(site: &Site, device: &str) -> Vec<String> {
     let file = site.run(device, "access-log");
     let event = |line: &str| {
         let cells = Vec::from_iter(line.trim_matches('"').split("\",\"").chain([""; 3]));
@@ -79,10 +79,38 @@ fn the_log_has_each_act_once_outlasts_a_kill_and_keeps_text_as_text() {
         "admin removed_account volunteer",
         "caseworker set_password caseworker",
         "Token for-read used_api GET /v1/records/{id}",
+        // The log's own page names them.
+        &format!("admin saw_protected {found}"),
+        &format!("admin saw_protected {edited}"),
     ];
     assert_eq!(events(&site, "desk"), expected);
     assert_eq!(events(&site, "desk").last().unwrap(), "Command line exported /staff/log.csv");
     Secrets::of(&site, "desk", &["saw_protected", "SUM(A1)"]).assert_hidden();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn on_a_full_drive_a_protected_person_is_shown_only_if_the_event_will_outlast_a_kill() {
+    use crate::store::{limit_files, serve_limited};
+    let mut site = Site::staffed(&[]);
+    let [shown, refused] = ["Zenobia Quill", "Odalys Wren"].map(|name| protected(&site, name));
+    let other = site.write("desk", "sighting 'Ana Ruiz'");
+    site.signal("desk", "TERM");
+    let pid = serve_limited(&mut site, "desk", "unlimited");
+    limit_files(&pid, 12_288);
+    site.refuses("desk", "sighting 'Bo Chen'", "the disk is full");
+    let caseworker = site.sign_in("desk", "caseworker");
+    assert!(caseworker.page(&format!("/records/{shown}")).contains("Loft"));
+
+    // Now not even the reserve can be written.
+    limit_files(&pid, 1);
+    assert!(!caseworker.ask(&format!("GET /records/{refused}"), "").contains("Loft"));
+    assert!(caseworker.page(&format!("/records/{other}")).contains("Ana Ruiz"));
+
+    site.signal("desk", "KILL");
+    site.serve("desk");
+    let logged = events(&site, "desk");
+    assert_eq!(logged.iter().filter(|it| **it == format!("caseworker saw_protected {shown}")).count(), 1, "{logged:?}");
 }
 
 #[test]

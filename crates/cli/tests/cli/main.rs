@@ -20,6 +20,7 @@ mod locks;
 mod mixed_folders;
 #[path = "../../../lab/tests/desk/namespaces.rs"]
 mod namespaces;
+mod outlets;
 mod paired_browsers;
 mod photos;
 #[path = "../../../lab/tests/desk/ports.rs"]

@@ -52,7 +52,7 @@ fn routed_in(path: &Path, prefix: &str) -> BTreeSet<String> {
     routes
 }
 
-fn every_route() -> BTreeSet<String> {
+pub fn every_route() -> BTreeSet<String> {
     let sources = [
         ("desk/src", ""),
         ("node/src/http/routes.rs", "/v1"),
@@ -68,7 +68,7 @@ fn is_for_tokens_only(route: &str) -> bool {
     [" /v1/", " /metrics", " /public/"].iter().any(|start| route.contains(start))
 }
 
-fn may(role: &str, route: &str) -> bool {
+pub fn may(role: &str, route: &str) -> bool {
     let is_in = |list: &str| list.split(", ").any(|it| it == route);
     match role {
         "public" => is_in(PUBLIC),
@@ -89,6 +89,12 @@ pub struct Staff {
 }
 
 impl Staff {
+    /// A program with this token, or with none the public.
+    pub fn with_token(site: &Site, token: Option<&str>) -> Self {
+        let headers = token.map(|token| format!("\r\nAuthorization: Bearer {token}")).unwrap_or_default();
+        Self { api: site.addresses("desk").api.unwrap(), headers }
+    }
+
     pub fn ask(&self, route: &str, form: &str) -> String {
         browse(self.api, route, &self.headers, form)
     }

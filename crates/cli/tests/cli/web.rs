@@ -114,6 +114,17 @@ fn the_site_tells_over_https_only_what_the_kiosk_would() {
 }
 
 #[test]
+fn a_site_reads_its_own_name_as_it_reads_a_requests() {
+    let (site, line) = shelter();
+    let line = format!("{line} --proxy 127.0.0.1 --host");
+    let web = start(&site, &format!("{line} Find.test:8443"));
+    let answer = |host| send(TcpStream::connect(web.1).unwrap(), "GET /", &format!("Host: {host}"), "");
+    let answers = ["find.test:8443", "find.test", "other.test:8443"].map(answer);
+    assert_eq!(answers.each_ref().map(|it| status(it)), ["200", "200", "421"]);
+    site.refuses("none", &format!("{line} https://find.test/"), "give only the name");
+}
+
+#[test]
 fn behind_a_proxy_each_caller_has_a_ration_and_nobody_else_is_served() {
     let (site, line) = shelter();
     let search = |web: &Web, caller: &str| {

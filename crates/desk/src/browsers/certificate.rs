@@ -30,12 +30,17 @@ pub struct Certificate {
     expires: i64,
 }
 
+/// A certificate's dates have four digits for the year, whatever the clock says.
+fn as_a_date(now: i64) -> i64 {
+    now.clamp(DAY_S, 1 << 36)
+}
+
 impl Certificate {
     /// It is made once and kept, even if the laptop's address changes, so that a new warning is a sign of an impostor.
     pub async fn of(device: &Device, addresses: Vec<IpAddr>) -> Outcome<Self> {
         let (now, name) = (device.now(), format!("Floodline {}", device.handle.claims().device.0));
         let work = device.rows(move |rows| {
-            if let Some(kept) = rows.get::<Self>(ROW).filter(|kept| kept.expires > now) {
+            if let Some(kept) = rows.get::<Self>(ROW).filter(|kept| kept.is_valid_at(now)) {
                 return Ok(kept);
             }
             let made = Self::make(&name, addresses, now).expect("the parameters are valid");
@@ -44,10 +49,14 @@ impl Certificate {
         work.await
     }
 
+    /// One that was made while the clock was fast has not begun yet.
+    fn is_valid_at(&self, now: i64) -> bool {
+        (self.expires - LASTS_S - DAY_S..self.expires).contains(&as_a_date(now))
+    }
+
     fn make(name: &str, addresses: Vec<IpAddr>, now: i64) -> Result<Self, rcgen::Error> {
         let (key, mut params) = (KeyPair::generate()?, CertificateParams::default());
-        // A certificate's dates have four digits for the year, whatever the clock says.
-        let (epoch, now) = (rcgen::date_time_ymd(1970, 1, 1), now.clamp(DAY_S, 1 << 36));
+        let (epoch, now) = (rcgen::date_time_ymd(1970, 1, 1), as_a_date(now));
         let date = |at: i64| epoch + std::time::Duration::from_secs(at as u64);
         (params.not_before, params.not_after) = (date(now - DAY_S), date(now + LASTS_S));
         params.distinguished_name = DistinguishedName::new();
@@ -67,5 +76,19 @@ impl Certificate {
         let key =
             CertifiedKey::from_der(vec![self.der.into()], PrivatePkcs8KeyDer::from(self.key).into(), &tls::provider());
         tls::acceptor(Arc::new(SingleCertAndKey::from(key.expect("they were made together"))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_certificate_is_kept_only_between_its_two_dates() {
+        let now = 1_800_000_000;
+        let made = |at| Certificate::make("Floodline 1", Vec::new(), at).unwrap();
+        let offsets = [-LASTS_S, 1 - LASTS_S, 0, DAY_S, DAY_S + 1, 12 * 365 * DAY_S];
+        assert_eq!(offsets.map(|offset| made(now + offset).is_valid_at(now)), [false, true, true, true, false, false]);
+        assert!([0, i64::MAX].iter().all(|&clock| made(clock).is_valid_at(clock)));
     }
 }

@@ -7,9 +7,10 @@ mod certificate;
 pub mod listener;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use floodline_node::{Act, Actor};
+use floodline_platform::boot_clock;
 use serde::{Deserialize, Serialize};
 
 use crate::device::Device;
@@ -64,18 +65,19 @@ impl Browser {
     }
 }
 
-/// The code on the laptop's screen, while there is one. A restart ends it.
+/// The code on the laptop's screen, while there is one. A restart ends it. Its time is by `boot_clock`, which goes on
+/// while the laptop sleeps.
 #[derive(Default)]
-pub struct PairingCode(Mutex<Option<(String, Instant)>>);
+pub struct PairingCode(Mutex<Option<(String, Duration)>>);
 
 impl PairingCode {
-    fn lock(&self) -> MutexGuard<'_, Option<(String, Instant)>> {
+    fn lock(&self) -> MutexGuard<'_, Option<(String, Duration)>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// A code has 64 bits, so that it can be typed where there is no camera.
     pub fn begin(&self) {
-        *self.lock() = Some((random_text()[..16].into(), Instant::now()));
+        *self.lock() = Some((random_text()[..16].into(), boot_clock()));
     }
 
     pub fn end(&self) {
@@ -83,7 +85,7 @@ impl PairingCode {
     }
 
     pub fn current(&self) -> Option<String> {
-        self.lock().clone().filter(|(_, since)| since.elapsed() < CODE_LASTS).map(|(code, _)| code)
+        self.lock().clone().filter(|(_, since)| boot_clock().saturating_sub(*since) < CODE_LASTS).map(|(code, _)| code)
     }
 
     /// The time taken says nothing of how near the candidate was.
@@ -123,4 +125,28 @@ pub async fn unpair(device: &Device, id: String, by: Actor) -> Outcome<()> {
         Ok(())
     });
     work.await
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    /// The test runs itself again in a time namespace, where the computer seems to have slept for 30 years.
+    #[test]
+    fn a_pairing_code_is_timed_by_a_clock_that_counts_sleep() {
+        const SLEPT_S: u64 = 1_000_000_000;
+        if std::env::var_os("FLOODLINE_HAS_SLEPT").is_none() {
+            let mut again = Command::new("unshare");
+            again.args(["-r", "-T", "--boottime", &SLEPT_S.to_string(), "--fork"]).env("FLOODLINE_HAS_SLEPT", "1");
+            let output = again.arg(std::env::current_exe().unwrap()).arg("a_pairing_code_is_timed").output().unwrap();
+            return assert!(output.status.success(), "{output:?}");
+        }
+        let code = PairingCode::default();
+        code.begin();
+        assert!(code.current().is_some() && code.lock().as_ref().unwrap().1.as_secs() >= SLEPT_S);
+        code.lock().as_mut().unwrap().1 -= CODE_LASTS;
+        assert_eq!(code.current(), None);
+    }
 }

@@ -81,15 +81,15 @@ impl Device {
     /// As `edit`, for an edit that writes some values again unchanged. The history lists only its `changes`.
     pub async fn edit_account(
         &self,
-        record: RecordId,
+        view: &RecordView,
         mut edit: Edit,
         changes: &Edit,
         seen: OnScreen,
         key: String,
     ) -> Outcome<Written> {
         let mut unnamed = self.clone();
-        edit.set.extend(unnamed.author.take().and_then(|staff| note_of(record, changes, true, &staff, &key)));
-        unnamed.edit(record, edit, seen, key).await
+        edit.set.extend(unnamed.author.take().and_then(|staff| note_of(view.id, changes, true, &staff, &key)));
+        unnamed.edit(view, edit, seen, key).await
     }
 }
 

@@ -14,6 +14,7 @@ use super::entry_dates::Run;
 use super::{ROWS_AHEAD, Subject, pfif_out, sheets};
 use crate::device::{Device, Gaps};
 use crate::problem::{Outcome, Problem};
+use crate::screened::Screened;
 
 /// How many exports' outcomes are remembered, and how many records each names for one lack.
 const MAX_REMEMBERED: usize = 64;
@@ -24,7 +25,7 @@ const MAX_NAMED: usize = 5;
 pub struct Exported {
     /// Sentences, which the file ends with too.
     pub lacks: Vec<String>,
-    /// How many people or guests were left out because of "do not disclose". The file does not say.
+    /// How many people, guests or supplies were left out because of "do not disclose". The file does not say.
     #[serde(default)]
     pub withheld: u64,
     /// How many more were left out because nobody has cleared some imported text about them.
@@ -69,11 +70,16 @@ impl Download {
         Self { pieces, beginning: String::new(), lacking: BTreeMap::new(), lacks: Vec::new(), withheld: 0, waiting: 0 }
     }
 
+    /// The text is the same in every file of its kind.
     pub fn begin_with(&mut self, text: String) {
         self.beginning = text;
     }
 
-    pub async fn write(&mut self, text: String) -> Outcome<()> {
+    pub async fn write(&mut self, text: Screened<String>) -> Outcome<()> {
+        self.send(text.into_inner()).await
+    }
+
+    async fn send(&mut self, text: String) -> Outcome<()> {
         let text = std::mem::take(&mut self.beginning) + &text;
         self.pieces.send(Ok(text)).await.map_err(|_| Problem::new(StatusCode::GONE, String::new()))
     }
@@ -109,7 +115,7 @@ impl Download {
                 Lack::Details => say!("exchange.lacks_details", count = count, records = records),
             });
         }
-        self.write(self.lacks.iter().map(|lack| notice(lack)).collect::<String>() + foot).await
+        self.send(self.lacks.iter().map(|lack| notice(lack)).collect::<String>() + foot).await
     }
 }
 

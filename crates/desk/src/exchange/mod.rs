@@ -158,6 +158,16 @@ impl Import {
         remark(&self.latest, line, reason);
     }
 
+    /// Whether the report has room for what is said of a row.
+    fn would_list(&self, is_bad: bool, has_a_remark: bool) -> bool {
+        let progress = self.progress();
+        if is_bad {
+            progress.bad_rows.len() < MAX_BAD_ROWS
+        } else {
+            has_a_remark && progress.remarks.len() < MAX_BAD_ROWS
+        }
+    }
+
     fn list_addition(&self, line: u64, reason: String) {
         let additions = &mut self.progress().additions;
         additions.extend((additions.len() < MAX_ADDITIONS_LISTED).then_some(BadRow { line, reason }));

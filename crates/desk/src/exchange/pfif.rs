@@ -14,6 +14,7 @@ use crate::entry::{CHECKED_OUT, OR};
 use crate::ids::fingerprint;
 use crate::imported::Edition;
 use crate::problem::{Outcome, Problem};
+use crate::screened::Prose;
 
 pub const HEAD: &str =
     "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<pfif:pfif xmlns:pfif=\"http://zesty.ca/pfif/1.4\">\n";
@@ -162,6 +163,21 @@ pub struct Element {
 
 fn is_allowed_in_xml(letter: &char) -> bool {
     matches!(letter, '\t' | '\n' | ' '..='\u{fffd}' | '\u{10000}'..)
+}
+
+/// An id is left as it is, since whoever reads the file knows the record by it.
+impl Prose for Vec<Element> {
+    fn texts_mut(&mut self) -> Vec<&mut String> {
+        let is_text = |field: &str| {
+            !field.ends_with("_record_id") && !["entry_date", "source_date", "expiry_date"].contains(&field)
+        };
+        let mut texts = Vec::new();
+        for Element { fields, extra: Extra { status, heading, seen_as, unfit, .. }, .. } in self {
+            texts.extend(fields.iter_mut().filter(|(field, _)| is_text(field)).map(|(_, text)| text));
+            texts.extend(status.iter_mut().chain(heading).chain(seen_as.values_mut()).chain(unfit.values_mut()));
+        }
+        texts
+    }
 }
 
 impl Element {

@@ -18,7 +18,7 @@ use super::pfif::{
 };
 use crate::age::Age;
 use crate::device::Device;
-use crate::entry::{CHECKED_OUT, DISPUTED, EXPIRES, Entry, OR, Source, TOLD_BY, instant, rfc_3339};
+use crate::entry::{CHECKED_OUT, DISPUTED, EXPIRES, Entry, EntryId, OR, Source, TOLD_BY, instant, rfc_3339};
 use crate::fields::{field, text};
 use crate::ids::fingerprint;
 use crate::imported::{Edition, FOREIGN_PERSON, FOREIGN_REST, Version, imports_of, is_as_imported};
@@ -26,6 +26,7 @@ use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::Screen;
 use crate::problem::{Outcome, Problem};
+use crate::screened::Texts;
 use crate::unread::Wait;
 use crate::words::term;
 
@@ -47,14 +48,15 @@ pub async fn export(device: &Device, download: &mut Download, mut feed: Option<R
             let entries: Vec<_> =
                 unwritten.filter_map(|view| Entry::even_if_expired(view.id.into(), view, now)).collect();
             let (public, mut graph) = screen.public(device, entries.clone(), now).await?;
-            let public: BTreeSet<_> = public.into_iter().map(|entry| entry.id).collect();
+            let public: BTreeSet<_> = public.into_iter().map(|entry| entry.id.clone()).collect();
             for entry in entries {
-                let (mut person, mut elements) = (graph.person(&entry.id), Vec::new());
+                let (mut person, mut elements, mut names) = (graph.person(&entry.id), Vec::new(), Vec::new());
                 if written.contains(&entry.id.record) {
                     continue;
                 } else if let Some(person) = person.take_if(|_| public.contains(&entry.id)) {
                     let dossier = Dossier::gather(device, &mut graph, &mut screen, &page, person, now).await?;
                     elements = dossier.elements(&written, download);
+                    names.extend(dossier.person.entries.iter().flat_map(|entry| entry.names.clone()));
                     written.extend(dossier.person.entries.iter().map(|entry| entry.id.record));
                 } else if screen.is_waiting(&entry.id) {
                     // Nobody has said yet that they should be withdrawn, so they get no placeholder.
@@ -72,11 +74,12 @@ pub async fn export(device: &Device, download: &mut Download, mut feed: Option<R
                         elements.extend(dossier.placeholder(download).filter(is_new));
                     }
                 }
+                let mut elements = screen.redact(device, &mut graph, elements, &names).await?;
                 if let Some(feed) = feed.as_mut().filter(|_| !elements.is_empty()) {
-                    elements = feed.date(elements);
+                    elements = elements.map(|elements| feed.date(elements));
                 }
                 if !elements.is_empty() {
-                    let sent = download.write(elements.into_iter().map(Element::into_xml).collect());
+                    let sent = download.write(elements.map(|all| all.into_iter().map(Element::into_xml).collect()));
                     match feed {
                         Some(_) => {
                             tokio::time::timeout(FOLLOWERS_PATIENCE, sent).await.map_err(|_| Problem::no_answer())??
@@ -141,18 +144,18 @@ impl Dossier {
         for entry in &mut person.entries {
             marks.extend(screen.screen_relatives(device, graph, entry).await?);
         }
+        let mut views = BTreeMap::new();
+        read_into(&mut views, device, page, ever.iter()).await?;
+        // So does a mark on somebody whom a text names, since that line is then left out.
+        for entry in &person.entries {
+            let texts = if entry.source == Source::Guest { entry.texts() } else { views[&entry.id.record].texts() };
+            marks
+                .extend(texts.iter().filter(|text| !entry.names.contains(text)).flat_map(|text| screen.marks_in(text)));
+        }
+        graph.look_up(device, marks.clone()).await?;
         let marks = marks.iter().flat_map(|id| graph.possibly(id)).filter(|id| !ever.contains(id));
         let marks: Vec<_> = marks.filter_map(|id| graph.get(id).cloned()).collect();
-        let mut views = BTreeMap::new();
-        for record in
-            ever.iter().chain(marks.iter().map(|entry| &entry.id)).map(|id| id.record).collect::<BTreeSet<_>>()
-        {
-            let view = match page.get(&record) {
-                Some(summary) => device.filled_in(summary.clone(), |_| true).await?,
-                None => device.read(record).await?.ok_or_else(Problem::no_answer)?,
-            };
-            views.insert(record, view);
-        }
+        read_into(&mut views, device, page, marks.iter().map(|entry| &entry.id)).await?;
         take_twins_corrections(&mut person, &mut views, now);
         let (fleet, claims) = (fleet_mark(device), device.handle.claims());
         let edition = (claims.role == Role::Shelter).then(|| Edition {
@@ -471,6 +474,23 @@ impl Dossier {
         note.extra.is_retracted = true;
         note
     }
+}
+
+/// Adds the whole records of these entries, starting from the summaries on `page` where it has them.
+async fn read_into(
+    views: &mut BTreeMap<RecordId, RecordView>,
+    device: &Device,
+    page: &BTreeMap<RecordId, RecordView>,
+    entries: impl Iterator<Item = &EntryId>,
+) -> Outcome<()> {
+    for record in BTreeSet::from_iter(entries.map(|id| id.record).filter(|record| !views.contains_key(record))) {
+        let view = match page.get(&record) {
+            Some(summary) => device.filled_in(summary.clone(), |_| true).await?,
+            None => device.read(record).await?.ok_or_else(Problem::no_answer)?,
+        };
+        views.insert(record, view);
+    }
+    Ok(())
 }
 
 /// Only one import of a person or a note is exported, so it takes on what staff have corrected in the others.

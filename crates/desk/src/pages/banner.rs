@@ -11,6 +11,12 @@ pub const ENDED: &str = "/waiting?ended=";
 /// What every other page of the staff's says, if any family has news.
 pub fn banner(cards: &Cards) -> Markup {
     let (open, ended) = (cards.alerts(true), cards.alerts(false));
+    let names_the_ended =
+        ended.count == 1 && ended.first.iter().any(|it| matches!(it.ending, Some(Ending::Reunited { .. })));
+    open.first_report
+        .iter()
+        .chain(ended.first_report.iter().filter(|_| names_the_ended))
+        .for_each(crate::witness::shows);
     html! {
         @if let Some(Sought { name, .. }) = &open.first {
             (notice("/waiting", match (open.first_has_possible_match, open.count - 1) {

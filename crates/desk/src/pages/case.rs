@@ -165,7 +165,7 @@ pub async fn send(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
     for (target, field) in fields {
         let edit = setting(field, text.clone());
         let key = fingerprint([&*typed.key(), &target.to_string()]);
-        written = Some(device.edit(target.record, edit, Vec::new(), key).await?);
+        written = Some(device.edit(target, edit, Vec::new(), key).await?);
     }
     let written = written.expect("there is at least one target");
     let what = match case.reaches_beyond(device.camp()) {
@@ -184,7 +184,7 @@ pub async fn mark_read(
         "" => Notice::marking_as_read(&id, typed.get("notice").parse()?, visit.device.camp()),
         read => status::marking_as_read(&id, read, &typed.key()),
     };
-    visit.device.edit(id.record, edit, Vec::new(), typed.key()).await?;
+    visit.device.edit(&id, edit, Vec::new(), typed.key()).await?;
     visit.desk.inbox.review(&visit.device, &mut Graph::new(visit.device.now()), [id.clone()].into()).await?;
     Ok(Redirect::to(&if typed.get("inbox").is_empty() { address(&id) } else { "/messages".into() }))
 }

@@ -172,7 +172,7 @@ pub async fn resolve(
     } else {
         keeping_value(&view, field, typed.get("keep").parse().ok())?
     };
-    let written = visit.device.edit(id.record, edit, seen, typed.key()).await?;
+    let written = visit.device.edit(&view, edit, seen, typed.key()).await?;
     Ok(visit.wrote(&written, id.clone(), say!("sent.resolved", field = field_label(field)), &address(&id)).await)
 }
 

@@ -306,7 +306,7 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
         let opened_at = serde_json::from_str(typed.get("version")).ok();
         let is_contradicted = offered(&entry, &typed).into_iter().filter(is_written).any(|it| is_cleared_since(&it));
         edit.version = opened_at.map(|opened_at| if is_contradicted { opened_at } else { view.version });
-        let written = visit.device.edit_account(id.record, edit, &changes, typed.seen(), typed.key()).await?;
+        let written = visit.device.edit_account(&view, edit, &changes, typed.seen(), typed.key()).await?;
         Ok(visit
             .wrote(&written, id.clone(), say!("sent.edit", name = entry.title()), &address(&id))
             .await

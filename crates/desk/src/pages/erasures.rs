@@ -112,7 +112,7 @@ async fn decide(Extension(visit): Visitor, Path(id): Path<ErasureId>, Form(typed
 /// Says that a straggler is somebody else, so that it is shown again.
 async fn free(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed): Form<Typed>) -> Outcome<Redirect> {
     let erased: EntryId = typed.get("other").parse()?;
-    visit.device.edit(id.record, setting(id.mark(&format!("{SAME}{erased}")), false), Vec::new(), typed.key()).await?;
+    visit.device.edit(&id, setting(id.mark(&format!("{SAME}{erased}")), false), Vec::new(), typed.key()).await?;
     Ok(Redirect::to(&address(&id)))
 }
 

@@ -20,6 +20,7 @@ use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::{Caution, cautions};
 use crate::problem::{Outcome, Problem};
+use crate::screened::Screened;
 use crate::stash::TOKEN;
 use crate::visit::{Visit, Visitor};
 use crate::words::term;
@@ -73,13 +74,13 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let (ages, place) = (query.age(), fold(query.get("place")));
     let is_there = |it: &Place| place.split(' ').all(|word| fold(&it.to_string()).contains(word));
     let could_be = |entry: &Entry| entry.could_be(ages, query.get("sex"), YEARS_OUT);
-    let fits = |person: &Person| {
+    let fits = |person: &Screened<Person>| {
         person.entries.iter().any(could_be)
             && person.entries.iter().any(|entry| place.is_empty() || entry.places.iter().any(is_there))
     };
     let likely = found.hits.iter().filter(|hit| hit.score >= floor);
     let likely: BTreeSet<_> = likely.map(|hit| EntryId::of_field(hit.record, &hit.field)).collect();
-    let is_close = |person: &Person| person.entries.iter().any(|entry| likely.contains(&entry.id));
+    let is_close = |person: &Screened<Person>| person.entries.iter().any(|entry| likely.contains(&entry.id));
     let entries: Vec<_> = found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect();
     let mut graph = Graph::around(&visit.device, entries.clone(), now).await?;
     let (people, hidden) = visit.screen_people(&mut graph, &mut found, &entries, &likely).await;
@@ -91,8 +92,10 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let lacks_links = graph.cut_short;
     let shown = close.iter().chain(&others).map(|person| person.principal().id.clone()).collect();
     let cautions = cautions(&visit.device, &mut graph, shown).await?;
+    let leads = leads(&visit, &found).await?;
     let subject = describe::linking(&visit, &query).await?;
-    let card = |person: &Person| card(person, &graph, cautions.get(&person.principal().id), subject.as_ref(), now);
+    let card =
+        |person: &Screened<Person>| card(person, &graph, cautions.get(&person.principal().id), subject.as_ref(), now);
 
     let body = html! {
         h1 { (say!("find.title")) }
@@ -115,7 +118,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                             p { (say!("find.more")) }
                             @if !wants_all { a.button href={ (visit.uri) "&all=1" } { (say!("find.show_more")) } }
                         }
-                        (leads(&found))
+                        @for (entry, name) in &leads { (lead(entry, name)) }
                         (next_steps(&visit, &query, &found))
                         @if !others.is_empty() {
                             h2 { (say!("find.less_alike")) }
@@ -203,21 +206,38 @@ fn next_steps(visit: &Visit, query: &Typed, found: &Found) -> Markup {
 }
 
 /// Names that have passed through this camp without their records.
-fn leads(found: &Found) -> Markup {
+async fn leads(visit: &Visit, found: &Found) -> Outcome<Vec<(EntryId, Screened<String>)>> {
+    let hits =
+        Vec::from_iter(found.hits.iter().filter(|hit| hit.summary.is_none() && hit.score >= LIKELY).take(PEOPLE));
+    let mut leads = Vec::new();
+    if !hits.is_empty() {
+        let mut gate = visit.gate().await?;
+        for hit in hits {
+            leads.extend(
+                gate.pass(hit.name.clone()).await?.map(|name| (EntryId::of_field(hit.record, &hit.field), name)),
+            );
+        }
+    }
+    Ok(leads)
+}
+
+fn lead(entry: &EntryId, name: &Screened<String>) -> Markup {
     html! {
-        @for hit in found.hits.iter().filter(|hit| hit.summary.is_none() && hit.score >= LIKELY).take(PEOPLE) {
-            article.card.person {
-                h3 { bdi { (hit.name) } }
-                p { (say!("find.lead")) }
-                (form::action(&(address(&EntryId::of_field(hit.record, &hit.field)) + "/fetch"), html! {
-                    button { (icon("download")) (say!("record.send_for")) }
-                }))
-            }
+        article.card.person {
+            h3 { bdi { (name.as_str()) } }
+            p { (say!("find.lead")) }
+            (form::action(&(address(entry) + "/fetch"), html! { button { (icon("download")) (say!("record.send_for")) } }))
         }
     }
 }
 
-fn card(person: &Person, graph: &Graph, caution: Option<&Caution>, subject: Option<&Entry>, now: i64) -> Markup {
+fn card(
+    person: &Screened<Person>,
+    graph: &Graph,
+    caution: Option<&Caution>,
+    subject: Option<&Entry>,
+    now: i64,
+) -> Markup {
     let name = &person.principal().title();
     html! {
         article.card.person {

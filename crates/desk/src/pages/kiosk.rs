@@ -10,8 +10,9 @@ use super::frame::Page;
 use super::icons::icon;
 use super::parts::{self, status};
 use crate::browsers::Channel;
-use crate::privacy::{PublicNews, PublicPerson, PublicResults, kiosk_search};
 use crate::problem::{Outcome, Problem};
+use crate::public_search::{PublicNews, PublicPerson, PublicResults, kiosk_search};
+use crate::screened::Screened;
 use crate::seen::Seen;
 use crate::stash::TOKEN;
 use crate::visit::Visit;
@@ -76,7 +77,7 @@ fn when(seen: Seen, now: i64) -> String {
     if seen.is_a_day() { say!("person.sighted_on", date = seen.day_and_time().0) } else { since(seen.from, now) }
 }
 
-fn card(person: &PublicPerson, now: i64) -> Markup {
+fn card(person: &Screened<PublicPerson>, now: i64) -> Markup {
     html! {
         article.card.person {
             div.who {

@@ -146,7 +146,7 @@ pub(super) async fn set_mark(
 ) -> Outcome<Written> {
     let mut edit = setting(entry.id.mark(WITHHELD), withheld);
     edit.set.insert(entry.id.mark(WITHHELD_AS), json!([entry.name.chars().take(MAX_NAME_CHARS).collect::<String>()]));
-    device.edit(entry.id.record, edit, seen, fingerprint([key, &entry.id.to_string(), &entry.name])).await
+    device.edit(entry, edit, seen, fingerprint([key, &entry.id.to_string(), &entry.name])).await
 }
 
 /// Asks before a reunion takes the place of a death, or of accounts that differ.
@@ -178,7 +178,7 @@ pub async fn reunite(
     let mut changes = setting("status", "reunited");
     changes.set.extend(typed.follows());
     let edit = Edit { version: Some(view.version), ..typed.with_account(&changes)? };
-    let written = visit.device.edit_account(id.record, edit, &changes, typed.seen(), typed.key()).await?;
+    let written = visit.device.edit_account(&view, edit, &changes, typed.seen(), typed.key()).await?;
     visit.desk.cards.request_run(&id.to_string());
     Ok(visit
         .wrote(&written, id.clone(), say!("sent.reunited", name = entry.title()), &address(&id))
@@ -199,9 +199,9 @@ pub async fn undo_reunion(
     };
     // The rivals go first, so that a failure in between never leaves one side of a dispute standing alone.
     for (at, rival) in rivals.into_iter().enumerate() {
-        visit.device.edit(id.record, rival, Vec::new(), fingerprint([&*typed.key(), &at.to_string()])).await?;
+        visit.device.edit(&view, rival, Vec::new(), fingerprint([&*typed.key(), &at.to_string()])).await?;
     }
-    let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
+    let written = visit.device.edit(&view, edit, typed.seen(), typed.key()).await?;
     visit.desk.cards.request_run(&id.to_string());
     Ok(visit.wrote(&written, id.clone(), say!("sent.reunion_undone", name = entry.title()), &address(&id)).await)
 }

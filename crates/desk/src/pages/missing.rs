@@ -17,6 +17,7 @@ use crate::entry::{DISPUTED, Entry, EntryId};
 use crate::people::Graph;
 use crate::privacy::{Caution, Screen, cautions};
 use crate::problem::Outcome;
+use crate::screened::Screened;
 use crate::visit::{Visit, Visitor};
 use crate::words::{since, term};
 
@@ -76,6 +77,7 @@ pub async fn filter(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Redi
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let (now, query) = (visit.device.now(), visit.query());
     let Missing { list, reports, doubted, mut graph } = read(&visit, now).await?;
+    let (reports, _) = visit.screen_entries(&mut graph, reports).await;
     let cautions = cautions(&visit.device, &mut graph, reports.iter().map(|it| it.id.clone()).collect()).await?;
     let body = html! {
         div.heading {
@@ -105,7 +107,12 @@ pub async fn print(Extension(visit): Visitor) -> Outcome<Markup> {
     Ok(visit.show(Page::new("missing", say!("missing.title"), body)).await)
 }
 
-fn table(reports: &[Entry], doubted: &BTreeSet<EntryId>, cautions: &BTreeMap<EntryId, Caution>, now: i64) -> Markup {
+fn table(
+    reports: &[Screened<Entry>],
+    doubted: &BTreeSet<EntryId>,
+    cautions: &BTreeMap<EntryId, Caution>,
+    now: i64,
+) -> Markup {
     html! {
         @if !reports.is_empty() {
             table.card {

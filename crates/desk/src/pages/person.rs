@@ -22,6 +22,8 @@ use crate::entry::{EntryId, FOLLOWS, SAME, WITHHELD};
 use crate::news::Person;
 use crate::people::{self, Graph};
 use crate::problem::{Outcome, Problem};
+use crate::screened::Screened;
+use crate::targets::Target;
 use crate::visit::{Visit, Visitor};
 
 const REPORT: &[Input] =
@@ -62,7 +64,7 @@ fn report_page(typed: &Typed) -> Page {
 }
 
 /// `subject` is the person whom the form is about, if it is about anybody and this device has their record.
-fn sighting_page(typed: &Typed, subject: Option<&Person>) -> Page {
+fn sighting_page(typed: &Typed, subject: Option<&Screened<Person>>) -> Page {
     let lead = html! {
         @if typed.get("about").is_empty() { p.lead { (say!("sighting.lead")) } } @else {
             p.notice.about.sheet {
@@ -134,13 +136,11 @@ pub async fn report(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Resp
     visit.or_again(file.await, report_page(&typed)).await
 }
 
-async fn subject(visit: &Visit, typed: &Typed) -> Outcome<Option<Person>> {
+async fn subject(visit: &Visit, typed: &Typed) -> Outcome<Option<Screened<Person>>> {
     let Ok(about) = typed.get("about").parse::<EntryId>() else { return Ok(None) };
     let mut graph = Graph::new(visit.device.now());
     graph.look_up(&visit.device, [about.clone()].into()).await?;
-    let mut entries = Vec::from_iter(graph.get(&about).cloned());
-    let hidden = visit.screen_entries(&mut graph, &mut entries).await;
-    Ok(graph.person(&about).filter(|_| hidden.is_nobody()))
+    Ok(visit.screen_person(&mut graph, &about).await.0)
 }
 
 /// A sighting that is logged from somebody's page is later than all that the page showed, unless it is given a date.
@@ -152,7 +152,7 @@ pub async fn sighting_form(Extension(visit): Visitor) -> Outcome<Markup> {
 }
 
 /// Asks before a form that was opened for one person gives them the news of another.
-fn doubt(typed: &Typed, subject: &Person) -> Option<Question> {
+fn doubt(typed: &Typed, subject: &Screened<Person>) -> Option<Question> {
     let differences = contradictions(typed, &subject.entries);
     let name = subject.principal().title();
     (differences.count() > 0).then(|| Question {
@@ -183,6 +183,9 @@ pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Re
         let given = fields.clone();
         let about: Option<EntryId> = typed.get("about").parse().ok().filter(|_| typed.answer() != SOMEBODY_ELSE);
         if let Some(about) = &about {
+            if subject.is_none() {
+                Target::from(about).check(&visit.device).await?;
+            }
             fields.insert(format!("{SAME}{about}"), true.into());
             fields.extend(typed.follows());
         }

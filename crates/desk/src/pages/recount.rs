@@ -116,10 +116,10 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(type
         for twin in twins.iter().filter(|_| is_as_shown) {
             let key = crate::ids::fingerprint([&*typed.key(), &twin.id.to_string()]);
             let shown = crate::fields::seen(twin, |field| field == SHELTER.field);
-            visit.device.edit(twin.id, edit.clone(), shown, key).await?;
+            visit.device.edit(twin, edit.clone(), shown, key).await?;
         }
         edit.version = serde_json::from_str(typed.get("version")).ok();
-        let written = visit.device.edit(id, edit, typed.seen(), typed.key()).await?;
+        let written = visit.device.edit(&view, edit, typed.seen(), typed.key()).await?;
         let name = if view.kind == Some(Kind::Supply) { typed.get(ITEM) } else { &place.name };
         Ok(visit
             .wrote(&written, id.into(), say!("sent.edit", name = name), &listed_at(&view, &place))

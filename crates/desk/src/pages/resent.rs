@@ -125,6 +125,8 @@ pub async fn correct(
     let words = typed.fingerprint();
     let alike = earlier.iter().find(|form| form.words == words);
     let last = earlier.iter().find(|form| alike.is_none_or(|alike| alike.record == form.record));
+    // A check-in or an amount made no record, so its key gives no right to correct one.
+    let last = last.filter(|form| !form.fields.contains_key(SAVED));
     let Some(last) = last.filter(|_| typed.answer() != ANOTHER) else { return Ok(None) };
     let (record, page) = (last.record, address(&last.record.into()));
     let is_as_created = alike.is_some_and(|form| form.update == record);
@@ -132,10 +134,11 @@ pub async fn correct(
         return Ok((!is_as_created).then(|| Redirect::to(&page).into_response()));
     }
     let Ok(Some(view)) = visit.device.read(record).await else { return Ok(None) };
-    let naming = match view.kind {
-        Some(Kind::Roster) => PLACE,
-        Some(Kind::Supply) => ITEM,
-        _ => NAME.field,
+    let naming = match (section, view.kind) {
+        ("rosters", Some(Kind::Roster)) => PLACE,
+        ("supplies", Some(Kind::Supply)) => ITEM,
+        ("report", Some(Kind::Person)) | ("sighting", Some(Kind::Sighting)) => NAME.field,
+        _ => return Ok(None),
     };
     let name = field(&view, naming);
     // A corrected count would take the place of the amounts that have been added since.
@@ -157,7 +160,7 @@ pub async fn correct(
     }
     // The form showed nothing that anybody else has written since, even at this desk, so that stays beside the changes.
     let seen = BTreeSet::from_iter(earlier.iter().filter(|form| form.record == record).map(|form| form.update));
-    let written = visit.device.edit(record, edit, Vec::from_iter(seen), key_after(last, typed)).await?;
+    let written = visit.device.edit(&view, edit, Vec::from_iter(seen), key_after(last, typed)).await?;
     note(visit, typed, fields, &written).await;
     Ok(Some(visit.wrote(&written, record.into(), say!("sent.edit", name = name), &page).await.into_response()))
 }

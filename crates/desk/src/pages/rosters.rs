@@ -28,6 +28,7 @@ use crate::news::Fate;
 use crate::people::{Graph, keep_check_in};
 use crate::privacy::{Caution, Screen, cautions};
 use crate::problem::{Outcome, Problem};
+use crate::screened::{Gate, Screened};
 use crate::visit::{Visit, Visitor};
 use crate::words::{ago, since, term};
 
@@ -43,6 +44,11 @@ const CHECKED_IN: &str = "checked-in";
 /// The records of one roster. There are several if shelters that were apart each imported it, and each then added guests.
 struct Roster(Vec<RecordView>);
 
+struct Row {
+    guest: Screened<Entry>,
+    beds: Screened<Vec<String>>,
+}
+
 fn are_one_roster(one: &RecordView, other: &RecordView) -> bool {
     let key = one.value(IMPORT_KEY);
     key.is_some() && key == other.value(IMPORT_KEY) && is_same_place(&Place::of(one), &Place::of(other))
@@ -51,6 +57,21 @@ fn are_one_roster(one: &RecordView, other: &RecordView) -> bool {
 impl Roster {
     fn place(&self) -> Place {
         Place::of(&self.0[0])
+    }
+
+    fn places(&self) -> Vec<Place> {
+        Place::all(&self.0[0])
+    }
+
+    /// Each of these guests with every account of their bed. A guest is left out if the gate stops that.
+    async fn rows(&self, guests: Vec<Screened<Entry>>, gate: &mut Gate<'_>) -> Outcome<Vec<Row>> {
+        let mut rows = Vec::new();
+        for guest in guests {
+            let field = guest.id.guest_field().unwrap_or_default();
+            let beds = distinct(self.record_of(&guest).values(&field).map(|value| text(&value.value["bed"])));
+            rows.extend(gate.pass(beds).await?.map(|beds| Row { guest, beds }));
+        }
+        Ok(rows)
     }
 
     /// Everybody who has not been checked out, even if their details have not arrived.
@@ -112,14 +133,18 @@ pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
     // Desks that are apart cannot ask before they start a second roster.
     let is_repeated =
         |roster: &Roster| shown.iter().filter(|it| is_same_place(&it.place(), &roster.place())).count() > 1;
+    let (mut gate, mut tiles) = (visit.gate().await?, Vec::new());
+    for roster in &shown {
+        tiles.extend(gate.pass(roster.places()).await?.map(|places| (roster, places)));
+    }
     let body = html! {
         h1 { (say!("section.rosters")) }
         (list::filter(&query, say!("rosters.filter")))
         (list.head(&query))
         div.tiles.rosters {
-            @for roster in &shown {
+            @for (roster, places) in &tiles {
                 a href={ "/rosters/" (roster.0[0].id) } {
-                    strong { (parts::places(&Place::all(&roster.0[0]))) }
+                    strong { (parts::places(places)) }
                     // A count that differed from the list would tell a volunteer where a protected person is.
                     @if visit.sees_everybody() { span { (say!("rosters.guests", n = roster.guests().filter(|guest| !dead.contains(guest)).count())) } }
                     @if is_repeated(roster) { small { (say!("supplies.listed_twice")) } }
@@ -127,7 +152,7 @@ pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
                 }
             }
         }
-        (list.foot(&visit, list.rows.is_empty()))
+        (list.foot(&visit, list.rows.is_empty() || tiles.is_empty()))
         @if visit.sees_everybody() { (new_roster(&visit.with_camp(Typed::default()).await)) }
     };
     Ok(visit.show(Page::new("rosters", say!("section.rosters"), body)).await)
@@ -236,12 +261,16 @@ async fn open(visit: &Visit, roster: RecordId, now: i64) -> Outcome<(Roster, Vec
 
 pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcome<Markup> {
     let now = visit.device.now();
-    let (roster, mut guests) = open(&visit, id, now).await?;
+    let (roster, guests) = open(&visit, id, now).await?;
+    let mut gate = visit.gate().await?;
+    let place = parts::places_text(&gate.pass(roster.places()).await?.ok_or_else(Problem::not_here)?);
+    let names_somebody = visit.sees_everybody() && names_somebody(&visit.device, &roster).await.unwrap_or_default();
     let mut graph = Graph::around(&visit.device, guests.clone(), now).await?;
-    let hidden = visit.screen_entries(&mut graph, &mut guests).await;
+    let (guests, hidden) = visit.screen_entries(&mut graph, guests).await;
+    let rows = roster.rows(guests, &mut gate).await?;
+    let guests = Vec::from_iter(rows.iter().map(|row| &row.guest));
     let listed = if visit.sees_everybody() { roster.guests().count() } else { guests.len() };
     let cautions = cautions(&visit.device, &mut graph, guests.iter().map(|guest| guest.id.clone()).collect()).await?;
-    let place = parts::places_text(&Place::all(&roster.0[0]));
     let newcomer = visit.query().get(CHECKED_IN).parse::<EntryId>().ok();
     let newcomer = guests.iter().find(|guest| Some(&guest.id) == newcomer.as_ref());
     let reports = match newcomer {
@@ -262,6 +291,7 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcom
                 a.button href={ "/rosters/" (id) "/print" } { (icon("print")) (say!("list.print")) }
             } }
         }
+        @if names_somebody { p.notice.withheld { (icon("lock")) span { (say!("rosters.place_names_somebody")) } } }
         div.columns.form-first {
             (check_in_form(id, &Typed::default()))
             div #guests data-live {
@@ -270,11 +300,15 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcom
                 @if roster.guests_on_their_way() > 0 {
                     a.notice.warning href=(address(&id.into())) { (say!("record.partial")) }
                 }
-                (parts::not_for_paper(table(&roster, &guests, &cautions, now, Some(&graph))))
+                (parts::not_for_paper(table(&roster, &rows, &cautions, now, Some(&graph))))
             }
         }
     };
     Ok(visit.show(Page::new("rosters", place, body).live()).await)
+}
+
+async fn names_somebody(device: &Device, roster: &Roster) -> Outcome<bool> {
+    Ok(Gate::for_the_public(device).await?.pass(roster.places()).await?.is_none())
 }
 
 /// How many families, in any camp, may be looking for a guest. The guest's own page offers their reports.
@@ -298,10 +332,12 @@ pub async fn print(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outco
     let now = visit.device.now();
     let (roster, guests) = open(&visit, id, now).await?;
     let present = guests.len();
-    let (mut shown, graph) = Screen::default().public(&visit.device, guests, now).await?;
+    let (shown, graph) = Screen::default().public(&visit.device, guests, now).await?;
+    let mut gate = Gate::for_the_public(&visit.device).await?;
+    let mut shown = roster.rows(shown, &mut gate).await?;
     let withheld = present - shown.len();
-    shown.retain(|guest| !graph.is_dead(&guest.id));
-    let place = parts::places_text(&Place::all(&roster.0[0]));
+    shown.retain(|row| !graph.is_dead(&row.guest.id));
+    let place = gate.pass(roster.places()).await?.map_or_else(|| say!("rosters.unnamed"), |it| parts::places_text(&it));
     let absent = roster.guests_on_their_way();
     let body = html! {
         (list::print_heading(&place, now))
@@ -329,20 +365,20 @@ fn later_news(guest: &Entry, graph: &Graph) -> Markup {
 /// With a `graph`, it is the staff's table, which has buttons. Without, it is for paper.
 fn table(
     roster: &Roster,
-    guests: &[Entry],
+    rows: &[Row],
     cautions: &BTreeMap<EntryId, Caution>,
     now: i64,
     graph: Option<&Graph>,
 ) -> Markup {
     let with_actions = graph.is_some();
     html! {
-        @if guests.is_empty() { p.empty { (say!("rosters.nobody")) } } @else {
+        @if rows.is_empty() { p.empty { (say!("rosters.nobody")) } } @else {
             table.card {
                 thead { tr {
                     th { (say!("field.name")) } th { (say!("field.age")) } th.wide { (say!("field.sex")) } th { (say!("field.bed")) }
                     @if with_actions { td.screen-only {} } @else { th.wide { (say!("list.updated")) } }
                 } }
-                tbody { @for guest in guests {
+                tbody { @for Row { guest, beds } in rows {
                     @let (name, roster) = (guest.id.guest_field().unwrap_or_default(), roster.record_of(guest));
                     tr {
                         th scope="row" {
@@ -353,7 +389,7 @@ fn table(
                         }
                         td { (guest.age_text()) }
                         td.wide { (term("sex", &guest.sex)) }
-                        td { bdi { (parts::either(distinct(roster.values(&name).map(|guest| text(&guest.value["bed"]))))) } }
+                        td { bdi { (parts::either(beds.to_vec())) } }
                         @if with_actions {
                             td.screen-only.end { (form::action(&(address(&guest.id) + "/check-out"), html! {
                                 (hidden("seen", &seen_text(&seen(roster, |field| field == name))))
@@ -375,11 +411,11 @@ fn table(
 /// is on the roster only if the form is being sent again.
 async fn second_check_in(visit: &Visit, entry: &EntryId, typed: &Typed) -> Option<Question> {
     // A device that cannot read the roster can still check a guest in.
-    let (_, mut guests) = open(visit, entry.record, visit.device.now()).await.ok()?;
+    let (_, guests) = open(visit, entry.record, visit.device.now()).await.ok()?;
     if guests.iter().any(|guest| guest.id == *entry) {
         return None;
     }
-    visit.screen_entries(&mut Graph::new(visit.device.now()), &mut guests).await;
+    let (guests, _) = visit.screen_entries(&mut Graph::new(visit.device.now()), guests).await;
     let (name, age) = (typed.get("name"), typed.age());
     let has_name = |guest: &Entry| guest.names.iter().any(|theirs| compare(name, theirs) >= Agreement::Likely);
     let guest = guests.iter().find(|guest| has_name(guest) && guest.could_be(age, typed.get("sex"), 0))?;
@@ -431,7 +467,7 @@ pub async fn check_in(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(
             edit.set.insert(entry.mark(WITHHELD), true.into());
             edit.set.insert(entry.mark(WITHHELD_AS), json!([typed.get("name")]));
         }
-        let written = visit.device.edit(id, edit, seen, key).await?;
+        let written = visit.device.edit(&entry, edit, seen, key).await?;
         resent::note_saved(&visit, &typed, field, &written).await;
         keep_at_hand(&visit, id).await;
         let what = say!("sent.checked_in", name = typed.get("name"));
@@ -457,7 +493,7 @@ pub async fn check_out(
     }
     keep_check_in(&visit.device, &id).await?;
     let edit = Edit { unset: id.guest_field().into_iter().collect(), ..Edit::default() };
-    let written = visit.device.edit(id.record, edit, seen, typed.key()).await?;
+    let written = visit.device.edit(&id, edit, seen, typed.key()).await?;
     let next = format!("/rosters/{}", id.record);
     Ok(visit.wrote(&written, id, say!("sent.checked_out", name = typed.get("name")), &next).await)
 }

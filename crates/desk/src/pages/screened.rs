@@ -1,6 +1,4 @@
 //! What a volunteer is shown of people: nobody whom "do not disclose" covers, and no free text, which could name one.
-//!
-//! A volunteer reaches people only by a search, a roster, a record's page, a family's slip and the list of writes. Each asks this file.
 
 use std::collections::BTreeSet;
 
@@ -15,19 +13,10 @@ use crate::entry::{Entry, EntryId, Source};
 use crate::exchange::Twins;
 use crate::news::Person;
 use crate::people::Graph;
-use crate::privacy::revealing;
 use crate::problem::Outcome;
+use crate::screened::{Hidden, Screened};
 use crate::sent::{self, Sent};
 use crate::visit::Visit;
-
-/// Whom a page has left out.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Hidden {
-    Nobody,
-    Somebody,
-    /// This device cannot tell who is protected.
-    Everybody,
-}
 
 impl Hidden {
     pub fn is_nobody(self) -> bool {
@@ -51,29 +40,6 @@ impl Hidden {
 }
 
 impl Visit {
-    /// Those of these entries that this visitor may not see, and the reason to give if one of them is wanted.
-    async fn hidden_among(&self, graph: &mut Graph, ids: Vec<EntryId>) -> (BTreeSet<EntryId>, Hidden) {
-        if self.sees_everybody() || ids.is_empty() {
-            return (BTreeSet::new(), Hidden::Nobody);
-        }
-        match revealing(&self.device, graph, ids.clone()).await {
-            Ok(hidden) => (hidden, Hidden::Somebody),
-            Err(_) => (ids.into_iter().collect(), Hidden::Everybody),
-        }
-    }
-
-    /// Takes out the entries that this visitor may not see.
-    pub async fn screen_entries(&self, graph: &mut Graph, entries: &mut Vec<Entry>) -> Hidden {
-        let (hidden, why) = self.hidden_among(graph, entries.iter().map(|entry| entry.id.clone()).collect()).await;
-        // Any id that is no guest's reads as a nameless one who has left, so a protected guest's would stand out.
-        let is_made_up = |entry: &Entry| !self.sees_everybody() && entry.has_left() && entry.name.is_empty();
-        if entries.extract_if(.., |entry| hidden.contains(&entry.id) || is_made_up(entry)).count() == 0 {
-            Hidden::Nobody
-        } else {
-            why
-        }
-    }
-
     /// The people of a search's `entries` whom this visitor may see. The others' hits are taken out of `found`, and are
     /// reported if any is `likely`. Call it before filtering by place, or the filter would tell where they are.
     pub async fn screen_people(
@@ -82,12 +48,17 @@ impl Visit {
         found: &mut Found,
         entries: &[Entry],
         likely: &BTreeSet<EntryId>,
-    ) -> (Vec<Person>, Hidden) {
+    ) -> (Vec<Screened<Person>>, Hidden) {
         let id = |hit: &Hit| EntryId::of_field(hit.record, &hit.field);
-        let (hidden, why) = self.hidden_among(graph, found.hits.iter().map(id).collect()).await;
-        found.hits.retain(|hit| !hidden.contains(&id(hit)));
-        let people = graph.people(entries.iter().map(|entry| &entry.id).filter(|id| !hidden.contains(id)));
-        (people, if hidden.is_disjoint(likely) { Hidden::Nobody } else { why })
+        let sight = self.sight(graph, found.hits.iter().map(id).collect()).await;
+        found.hits.retain(|hit| !sight.hides(&id(hit)));
+        (sight.people(graph, entries.iter().map(|entry| &entry.id)), sight.hidden_among(likely))
+    }
+
+    /// The person whose entry this is, if this visitor may see them.
+    pub async fn screen_person(&self, graph: &mut Graph, id: &EntryId) -> (Option<Screened<Person>>, Hidden) {
+        let sight = self.sight(graph, Vec::from_iter(graph.get(id).map(|_| id.clone()))).await;
+        (sight.people(graph, [id]).pop(), sight.hidden_among([id]))
     }
 
     /// Newest first. A colleague's write may have checked a protected person in, so volunteers get only their own.
@@ -103,19 +74,24 @@ impl Visit {
 pub async fn record_page(visit: &Visit, id: &EntryId) -> Outcome<Markup> {
     let (device, now) = (&visit.device, visit.device.now());
     let view = Twins::read(device, id.record).await?;
-    let mut entries = Vec::from_iter(view.as_ref().and_then(|view| Entry::new(id.clone(), view, now)));
-    let mut graph = Graph::around(device, entries.clone(), now).await?;
-    let hidden = visit.screen_entries(&mut graph, &mut entries).await;
+    let entries = Vec::from_iter(view.as_ref().and_then(|view| Entry::new(id.clone(), view, now)));
+    let mut graph = Graph::around(device, entries, now).await?;
+    let (person, hidden) = visit.screen_person(&mut graph, id).await;
+    let entry = person.as_ref().and_then(|person| person.entries.iter().find(|entry| entry.id == *id));
+    let stock_place = match view.as_ref().filter(|view| view.kind == Some(Kind::Supply) && id.guest.is_none()) {
+        Some(supply) => visit.gate().await?.pass(supply.clone()).await?.map(|supply| Place::of(&supply)),
+        None => None,
+    };
     let untitled = html! { h1 { (say!("record.untitled")) } };
-    let contents = match (&view, entries.first().zip(graph.person(id))) {
+    let contents = match (&view, entry.zip(person.as_ref())) {
         (_, Some((entry, person))) => html! {
             @let name = person.principal().title();
             h1 { bdi { (name) } }
-            p.summary { span { (parts::traits_of_person(&person)) } }
+            p.summary { span { (parts::traits_of_person(person)) } }
             (parts::links_lacking(graph.cut_short))
             article.card.person.sheet {
-                (parts::doubts(&person))
-                (parts::absent(&graph, &person))
+                (parts::doubts(person))
+                (parts::absent(&graph, person))
                 @for entry in &person.entries { (entry_line(entry, &name, now)) }
             }
             div.actions {
@@ -129,8 +105,8 @@ pub async fn record_page(visit: &Visit, id: &EntryId) -> Outcome<Markup> {
             h1 { (say!("record.unavailable")) }
             (record::ask_for(visit, id, say!("record.unavailable_why"), say!("record.send_for")))
         },
-        (Some(view), _) if view.kind == Some(Kind::Supply) && id.guest.is_none() => html! {
-            (untitled) a.button href=(supplies::address_of(&Place::of(view))) { (icon("supplies")) (say!("section.supplies")) }
+        _ if let Some(place) = &stock_place => html! {
+            (untitled) a.button href=(supplies::address_of(place)) { (icon("supplies")) (say!("section.supplies")) }
         },
         (Some(view), _) if view.kind == Some(Kind::Roster) && id.guest.is_none() => html! {
             (untitled)

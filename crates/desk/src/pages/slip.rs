@@ -27,8 +27,8 @@ pub fn button(search: &str) -> Markup {
 async fn sought(visit: &Visit, id: &str) -> Outcome<(String, String)> {
     let refusal = || Problem::new(axum::http::StatusCode::NOT_FOUND, say!("slip.none"));
     if let Ok(report) = id.parse::<EntryId>() {
-        let mut entries = Vec::from_iter(Entry::read(&visit.device, &report, visit.device.now()).await?);
-        visit.screen_entries(&mut Graph::new(visit.device.now()), &mut entries).await;
+        let entries = Vec::from_iter(Entry::read(&visit.device, &report, visit.device.now()).await?);
+        let (mut entries, _) = visit.screen_entries(&mut Graph::new(visit.device.now()), entries).await;
         let report = entries.pop().filter(|entry| entry.source == Source::Report).ok_or_else(refusal)?;
         return Ok((report.title(), traits_of(&report)));
     }

@@ -15,7 +15,9 @@ use crate::address::{Path, address, escaped};
 use crate::exchange::Twins;
 use crate::fields::{accounts, field, is_disputed};
 use crate::problem::Outcome;
+use crate::screened::Screened;
 use crate::stock::{QUANTITY, in_stock, item_key, total_key};
+use crate::targets::Target;
 use crate::visit::{Visit, Visitor};
 use crate::words::ago;
 
@@ -33,27 +35,31 @@ const ROWS: usize = 150;
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let query = visit.query();
     let list = List::read(&visit.device, Kind::Supply, list::window(&visit), ROWS).await?;
+    let (mut gate, mut rows) = (visit.gate().await?, Vec::new());
+    for (key, supply) in &list.rows {
+        rows.extend(gate.pass(supply.clone()).await?.map(|supply| (key, supply)));
+    }
     let body = html! {
         div.heading { h1 { (say!("section.supplies")) } a.button href="#new" { (say!("supplies.new")) } }
         (list::filter(&query, say!("supplies.filter")))
         (list.head(&query))
-        @for stock in list.rows.chunk_by(|a, b| Place::of(&a.1).key() == Place::of(&b.1).key()) { (table(&list, stock, &query, visit.may_open("/supplies/{supply}/edit"))) }
-        (list.foot(&visit, list.rows.is_empty()))
+        @for stock in rows.chunk_by(|a, b| Place::of(&a.1).key() == Place::of(&b.1).key()) { (table(&list, stock, &query, visit.may_open("/supplies/{supply}/edit"))) }
+        (list.foot(&visit, rows.is_empty()))
         (new_supply(&visit.with_camp(Typed::default()).await))
     };
     Ok(visit.show(Page::new("supplies", say!("section.supplies"), body).live()).await)
 }
 
 /// One place's rows. It says so if the place has more stock than these.
-fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed, may_correct: bool) -> Markup {
-    let (key, place) = (&stock[0].0, Place::of(&stock[0].1));
+fn table(list: &List, stock: &[(&SortKey, Screened<RecordView>)], query: &Typed, may_correct: bool) -> Markup {
+    let (key, place) = (stock[0].0, Place::of(&stock[0].1));
     let has_earlier = list.previous.as_ref().is_some_and(|last| last.shares_a_place_with(key));
     let has_later = list.next.as_ref().is_some_and(|(_, next)| next.shares_a_place_with(key));
     let is_filtered = !fold(query.get("q")).split_whitespace().all(|word| fold(&place.to_string()).contains(word));
     // Desks that are apart cannot ask before they add a second count.
     let item_of = |supply: &RecordView| total_key(&field(supply, ITEM));
     let items = Vec::from_iter(stock.iter().map(|(_, supply)| item_of(supply)).filter(|item| !item.is_empty()));
-    let is_repeated = |supply| {
+    let is_repeated = |supply: &RecordView| {
         let item = item_of(supply);
         items.iter().filter(|other| **other == item).count() > 1
     };
@@ -78,7 +84,7 @@ pub fn stock_text(supply: &RecordView) -> String {
     [QUANTITY, "unit"].map(|field| parts::either(accounts(supply, field))).join(" ").trim().into()
 }
 
-fn row(supply: &RecordView, query: &Typed, is_repeated: bool, may_correct: bool) -> Markup {
+fn row(supply: &Screened<RecordView>, query: &Typed, is_repeated: bool, may_correct: bool) -> Markup {
     let item = parts::either(accounts(supply, ITEM));
     let item = if item.is_empty() { say!("record.on_its_way") } else { item };
     let places = Place::all(supply);
@@ -141,6 +147,7 @@ async fn second_count(visit: &Visit, typed: &Typed, place: &Place) -> Outcome<Op
         if device.has_written(supply.id, typed.key()).await {
             return Ok(None);
         }
+        let Some(supply) = visit.gate().await?.pass(supply).await? else { continue };
         question = Some(Question {
             text: say!("supplies.second", place = place, item = field(&supply, ITEM), stock = stock_text(&supply)),
             answers: vec![("yes", say!("supplies.add_anyway"))],
@@ -198,7 +205,9 @@ pub async fn count(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(typ
     if change < 0
         && typed.answer().is_empty()
         && let Ok(Some(supply)) = Twins::read(device, id).await
+        && supply.kind == Some(Kind::Supply)
         && in_stock(&supply).is_some_and(|count| count < amount)
+        && let Some(supply) = visit.gate().await?.pass(supply).await?
         && !device.has_written(id, typed.key()).await
     {
         let text = say!("supplies.overdraws", amount = amount, item = item, stock = stock_text(&supply));
@@ -206,7 +215,7 @@ pub async fn count(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(typ
         return Ok(visit.ask("supplies", question, &typed).await);
     }
     let edit = Edit { add: [(QUANTITY.into(), added)].into(), ..Edit::default() };
-    let written = device.edit(id, edit, Vec::new(), key).await?;
+    let written = device.edit(Target::supply(id), edit, Vec::new(), key).await?;
     resent::note_saved(&visit, &typed, change.to_string(), &written).await;
     Ok(visit.wrote(&written, id.into(), described(change, item), &next).await.into_response())
 }

@@ -2,7 +2,7 @@
 
 use axum::Extension;
 use axum::response::Redirect;
-use floodline_api::{CAMP, Kind, LOOKS, PLACE, Place, RELATIVES, SEEN_AT};
+use floodline_api::{CAMP, Kind, LOOKS, PLACE, Place, RELATIVES, SEEN_AT, WITHHELD};
 use floodline_names::{Agreement, compare};
 use maud::{Markup, html};
 use serde_json::Value;
@@ -21,7 +21,7 @@ use crate::ids::random_text;
 use crate::people::YEARS_OUT_FOR_A_STRANGER;
 use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
-use crate::tray::{self, Acceptance, Submission, Ticket};
+use crate::tray::{self, Acceptance, Request, Submission, Ticket};
 use crate::visit::Visitor;
 use crate::words::since;
 
@@ -183,22 +183,38 @@ pub async fn accept(Extension(mut visit): Visitor, Path(ticket): Path<Ticket>) -
     Ok(visit.wrote(&written, entry, what, &next).await)
 }
 
-/// A card is often discarded as a double. Its "do not disclose" then passes to the cards and the entries that it doubles.
+/// A card is often discarded as a double, and its "do not disclose" must outlast it.
 pub async fn discard(Extension(visit): Visitor, Path(ticket): Path<Ticket>) -> Outcome<Redirect> {
-    let (device, card) = (&visit.device, waiting(&visit.device, &ticket).await?.filter(Submission::is_withheld));
-    if let Some(name) = card.as_ref().and_then(Submission::name) {
-        let sought = name.to_owned();
-        device.rows(move |rows| tray::withhold_cards_of(rows, &sought)).await?;
-        let (hits, key) = (device.matches(name).await?.hits, device.handle.key_prefix().await?.key(&random_text()));
-        let doubles = hits.iter().filter(|hit| compare(name, &hit.name) >= Agreement::Likely);
-        let ages = Age::of(card.iter().filter_map(|card| card.fields.get("age")));
-        for entry in doubles.filter_map(|hit| Entry::of_hit(hit, device.now())) {
-            if !entry.is_withheld() && entry.could_be(ages, "", YEARS_OUT_FOR_A_STRANGER) {
-                marks::set_mark(device, &entry, true, Vec::new(), &key).await?;
-            }
-        }
+    if let Some(card) = waiting(&visit.device, &ticket).await?.filter(|card| card.acceptance.is_none())
+        && let Some(request) = card.request()
+    {
+        keep_request(&visit.device, &card, request).await?;
     }
     drop_card(Extension(visit), Path(ticket)).await
+}
+
+/// Makes a marked sighting with no status and no place, which covers just whom the card did. The cards and the entries that
+/// the card is likely to double are marked too, so that their own pages say so.
+async fn keep_request(device: &Device, card: &Submission, request: Request) -> Outcome<()> {
+    let key = device.handle.key_prefix().await?.key(&random_text());
+    let mut fields = card.fields.clone();
+    fields.retain(|field, _| ["name", "sex", WITHHELD, TOLD_BY].contains(&field.as_str()));
+    fields.insert("text".into(), say!("tray.stand_in").into());
+    let hits = device.matches(&request.name).await?.hits;
+    let doubles = hits.iter().filter(|hit| compare(&request.name, &hit.name) >= Agreement::Likely);
+    let doubles = Vec::from_iter(doubles.filter_map(|hit| Entry::of_hit(hit, device.now())));
+    let covers_as_much =
+        |it: &Entry| it.is_from_a_visitor && it.is_withheld() && (&it.name, &it.sex) == (&request.name, &request.sex);
+    if !doubles.iter().any(covers_as_much) {
+        device.create(Kind::Sighting, None, fields, key.clone()).await?;
+    }
+    let ages = Age::of(card.fields.get("age").into_iter());
+    for entry in
+        doubles.iter().filter(|it| !it.is_withheld() && it.could_be(ages, &request.sex, YEARS_OUT_FOR_A_STRANGER))
+    {
+        marks::set_mark(device, entry, true, Vec::new(), &key).await?;
+    }
+    device.rows(move |rows| tray::withhold_cards_of(rows, &request)).await
 }
 
 /// Discards a card together with any request that it makes.

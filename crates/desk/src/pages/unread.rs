@@ -9,6 +9,7 @@ use maud::{Markup, html};
 use super::form::{self, Typed, hidden};
 use super::frame::Page;
 use crate::address::{Path, address};
+use crate::device::Device;
 use crate::exchange::Progress;
 use crate::problem::Outcome;
 use crate::unread::{self, Cleared, Clearing, Waiting};
@@ -74,8 +75,14 @@ fn rows(all: &[Waiting], control: impl Fn(&Waiting) -> Markup) -> Markup {
     }
 }
 
+async fn waiting(device: &Device) -> Outcome<Vec<Waiting>> {
+    let all = unread::list(device).await?;
+    all.iter().filter_map(|it| it.entry.as_ref()).for_each(crate::witness::shows);
+    Ok(all)
+}
+
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
-    let all = unread::list(&visit.device).await?;
+    let all = waiting(&visit.device).await?;
     let body = html! {
         h1 { (say!("unread.title")) }
         p.lead { @if all.is_empty() { (say!("unread.nobody")) } @else { (say!("unread.advice")) } }
@@ -119,7 +126,7 @@ pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
 }
 
 pub async fn list(Extension(visit): Visitor) -> Outcome<Json<Vec<Waiting>>> {
-    unread::list(&visit.device).await.map(Json)
+    waiting(&visit.device).await.map(Json)
 }
 
 pub async fn clear(

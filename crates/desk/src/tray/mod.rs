@@ -79,6 +79,22 @@ impl Submission {
     pub fn is_withheld(&self) -> bool {
         self.fields.contains_key(WITHHELD)
     }
+
+    pub fn request(&self) -> Option<Request> {
+        Some(Request { name: self.name().filter(|_| self.is_withheld())?.into(), sex: self.sex().into() })
+    }
+
+    fn sex(&self) -> &str {
+        self.fields.get("sex").and_then(Value::as_str).unwrap_or_default()
+    }
+}
+
+/// Whom a card asks to keep from the public.
+#[derive(Clone, PartialEq)]
+pub struct Request {
+    pub name: String,
+    /// Empty if the card gives none.
+    pub sex: String,
 }
 
 /// Which version of which draft a request carries.
@@ -175,19 +191,20 @@ pub fn get(rows: &Rows, ticket: &Ticket) -> Option<Submission> {
     rows.get(&ticket.row())
 }
 
-/// The names on the cards that ask for "do not disclose". Such a request counts while it waits.
-pub fn withheld_names(rows: &mut Rows) -> Vec<String> {
-    let cards = tickets(rows).into_iter().filter_map(|ticket| get(rows, &ticket));
-    cards.filter(Submission::is_withheld).filter_map(|card| card.name().map(String::from)).collect()
+/// The requests of the waiting cards, which count until staff deal with them.
+pub fn requests(rows: &mut Rows) -> Vec<Request> {
+    tickets(rows).into_iter().filter_map(|ticket| get(rows, &ticket)?.request()).collect()
 }
 
-/// Adds "do not disclose" to each waiting card that is likely to be of the person with this name.
-pub fn withhold_cards_of(rows: &mut Rows, name: &str) -> Outcome<()> {
+/// Adds "do not disclose" to each waiting card that is likely to be of this request's person.
+pub fn withhold_cards_of(rows: &mut Rows, Request { name, sex }: &Request) -> Outcome<()> {
     for ticket in tickets(rows) {
         // A card that somebody has begun to accept must go on repeating the same write.
         let card = get(rows, &ticket).filter(|card| card.acceptance.is_none());
-        let is_theirs =
-            |card: &Submission| card.name().is_some_and(|theirs| compare(name, theirs) >= Agreement::Likely);
+        let is_theirs = |card: &Submission| {
+            card.name().is_some_and(|theirs| compare(name, theirs) >= Agreement::Likely)
+                && !matches!((card.sex(), &**sex), ("f", "m") | ("m", "f"))
+        };
         if let Some(mut card) = card.filter(is_theirs) {
             card.fields.insert(WITHHELD.into(), true.into());
             rows.put(&ticket.row(), &card)?;

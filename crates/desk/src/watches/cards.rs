@@ -114,6 +114,8 @@ pub struct Listed {
 pub struct Alerts {
     pub count: usize,
     pub first: Option<Sought>,
+    /// Unless the first is a search with no report.
+    pub first_report: Option<crate::entry::EntryId>,
     pub first_has_possible_match: bool,
 }
 
@@ -169,11 +171,12 @@ impl Cards {
     pub fn alerts(&self, are_open: bool) -> Alerts {
         let state = self.state();
         let alerting =
-            || state.cards.values().filter(|card| card.is_listed_as_open() == are_open && card.needs_attention());
-        let first = alerting().min_by_key(|card| card.rank());
+            || state.cards.iter().filter(|(_, card)| card.is_listed_as_open() == are_open && card.needs_attention());
+        let (id, first) = alerting().min_by_key(|(_, card)| card.rank()).unzip();
         Alerts {
             count: alerting().count(),
             first: first.map(|card| card.sought.clone()),
+            first_report: id.and_then(|id| id.parse().ok()),
             first_has_possible_match: first.is_some_and(|card| card.is_open() && card.has_possible_match),
         }
     }

@@ -288,7 +288,11 @@ fn a_request_not_to_disclose_counts_while_it_waits_and_outlasts_its_card() {
     card(&shelter, "Dina Hadad", "");
     shelter.page("/tray").send("/discard", &[]);
     shelter.page("/tray").send("/accept", &[]);
-    assert!(shelter.hits("Dina Hadad") == 1 && !is_shown(&shelter, "Dina Hadad"));
+    // The other hit is the entry that keeps the discarded card's request.
+    assert!(shelter.hits("Dina Hadad") == 2 && !is_shown(&shelter, "Dina Hadad"));
+    let accepted =
+        records(&shelter, "sighting").into_iter().find(|it| it["fields"]["name"][0]["value"] == "Dina Hadad");
+    assert!(accepted.unwrap()["withheld"].is_object());
 }
 
 #[test]

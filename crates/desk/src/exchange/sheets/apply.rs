@@ -61,8 +61,11 @@ pub async fn apply(import: &Import, mut plan: impl Iterator<Item = Decision>, is
         }
         // The rows that were written are counted even if an earlier one stops the import.
         let mut stop = Ok(());
-        for (at, Decision { line, fate, remark, waits, .. }) in batch.into_iter().enumerate() {
+        for (at, Decision { line, fate, remark, waits, subject, .. }) in batch.into_iter().enumerate() {
             let fate = failures.remove(&at).map_or(fate.map_err(Problem::invalid), Err);
+            if let Some(subject) = subject.filter(|_| import.would_list(fate.is_err(), remark.is_some())) {
+                crate::witness::shows(&subject);
+            }
             match (&fate, remark) {
                 (Ok(Fate::Added), Some(what)) => import.list_addition(line, what),
                 (Ok(_), Some(remark)) => import.remark(line, remark),

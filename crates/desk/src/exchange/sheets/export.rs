@@ -15,6 +15,7 @@ use crate::exchange::download::{Download, Lack};
 use crate::exchange::pfif::fleet_mark;
 use crate::privacy::Screen;
 use crate::problem::{Outcome, Problem};
+use crate::screened::{Gate, Screened, Texts};
 use crate::unread::{Unread, Wait};
 
 /// Programs may go by position, so new columns go last.
@@ -31,7 +32,32 @@ pub(super) fn header(kind: Kind) -> String {
     format!("\u{feff}{}{}", csv_line(names), csv_line(hashtags))
 }
 
-pub(super) fn row(stored: &Stored, fleet: &str) -> String {
+/// The cells of a guest or a supply, each with its column.
+pub(super) struct Row(Vec<(&'static str, String)>);
+
+impl Texts for Row {
+    fn texts(&self) -> Vec<String> {
+        let from_clients = self.0.iter().filter(|(column, _)| !["name", "id", "version", "updated"].contains(column));
+        from_clients.map(|(_, cell)| cell.clone()).collect()
+    }
+}
+
+impl Row {
+    pub(super) fn into_line(self) -> String {
+        csv_line(self.0.into_iter().map(|(_, cell)| cell))
+    }
+}
+
+/// A row that names a protected person is left out whole. Importing it without a cell would clear that cell.
+async fn write(download: &mut Download, row: Option<Screened<Row>>) -> Outcome<()> {
+    download.withheld(row.is_none().into());
+    match row {
+        Some(row) => download.write(row.map(Row::into_line)).await,
+        None => Ok(()),
+    }
+}
+
+pub(super) fn row(stored: &Stored, fleet: &str) -> Row {
     let columns: &[_] = if stored.id.guest.is_some() { &GUEST_COLUMNS } else { &SUPPLY_COLUMNS };
     let cell = |column: &&str| match *column {
         "place" => stored.texts[Cell::Place].clone(),
@@ -56,7 +82,7 @@ pub(super) fn row(stored: &Stored, fleet: &str) -> String {
         }
         other => unreachable!("an export has no column {other}"),
     };
-    csv_line(columns.iter().map(cell))
+    Row(columns.iter().map(|column| (*column, cell(column))).collect())
 }
 
 /// Reads every record of a kind once, so that a file which was imported in two places is exported once.
@@ -83,13 +109,13 @@ pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
         let redundant: BTreeSet<_> = stored.iter().filter(|it| twins.is_redundant(it)).map(|it| &it.id).collect();
         let guests =
             page.values().flat_map(|roster| Entry::all_in(roster, now)).filter(|it| !redundant.contains(&it.id));
-        let (public, graph) = screen.public(device, guests.collect(), now).await?;
-        let public: BTreeSet<_> = public.into_iter().map(|it| it.id).filter(|it| !graph.is_dead(it)).collect();
+        let (public, mut graph) = screen.public(device, guests.collect(), now).await?;
+        let public: BTreeSet<_> = public.into_iter().map(|it| it.id.clone()).filter(|it| !graph.is_dead(it)).collect();
         for guest in stored.iter().filter(|guest| public.contains(&guest.id)) {
             if guest.is_incomplete() {
                 download.lacks(Lack::Details, guest.id.record);
             }
-            download.write(row(guest, &fleet)).await?;
+            write(download, screen.pass(device, &mut graph, row(guest, &fleet)).await?).await?;
         }
         for roster in page.values().filter(|roster| !has_expired(roster, now)) {
             for _ in roster.pending.iter().filter(|field| field.starts_with(GUEST)) {
@@ -110,11 +136,12 @@ pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
         page.values_mut().for_each(|supply| twins.add_notes(supply, device.now()));
         page.values_mut().for_each(|supply| twins.add_amounts(supply));
         let stored: Vec<_> = page.values().flat_map(|supply| Stored::all_in(supply, device.now())).collect();
+        let mut gate = Gate::for_the_public(device).await?;
         for supply in stored.iter().filter(|supply| !twins.is_redundant(supply)) {
             if supply.is_incomplete() {
                 download.lacks(Lack::Details, supply.id.record);
             }
-            download.write(row(supply, &fleet)).await?;
+            write(download, gate.pass(row(supply, &fleet)).await?).await?;
         }
     }
     if let Err(doubt @ (Doubt::Repaired | Doubt::Restoring | Doubt::PartOfADrive)) = device.marks().await? {

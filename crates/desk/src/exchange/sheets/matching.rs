@@ -47,7 +47,8 @@ pub enum Match {
     Entry(usize),
     /// The row fits several entries that differ, of which this is one.
     OneOfSeveral(usize),
-    LeftOut(String),
+    /// With the entry that the reason speaks of, if any.
+    LeftOut(String, Option<usize>),
 }
 
 /// The names that a new guest's field may have, in the order in which they are tried. They come from the row, so that
@@ -289,18 +290,19 @@ pub fn match_rows(rows: &[Row], stored: &[Stored], context: &Context) -> Vec<Mat
         };
         matches[nth] = Some(match relation {
             Doubtful if context.options.namesakes.is_none() && entry.left_at().is_some() => {
-                Match::LeftOut(say!("exchange.may_be_back", name = entry.texts[Name]))
+                Match::LeftOut(say!("exchange.may_be_back", name = entry.texts[Name]), Some(at))
             }
             Doubtful if context.options.namesakes.is_none() && context.kind == Kind::Supply => {
-                Match::LeftOut(say!("exchange.may_be_moved_stock", item = entry.texts[Name], place = entry.place))
+                Match::LeftOut(say!("exchange.may_be_moved_stock", item = entry.texts[Name], place = entry.place), None)
             }
-            Doubtful if context.options.namesakes.is_none() => {
-                Match::LeftOut(say!("exchange.may_be_a_namesake", guest = super::wording::summary(&entry.texts)))
-            }
+            Doubtful if context.options.namesakes.is_none() => Match::LeftOut(
+                say!("exchange.may_be_a_namesake", guest = super::wording::summary(&entry.texts)),
+                Some(at),
+            ),
             _ if free.iter().any(is_a_rival) => Match::OneOfSeveral(at),
             _ => Match::Entry(at),
         });
-        if !matches!(matches[nth], Some(Match::LeftOut(_))) {
+        if !matches!(matches[nth], Some(Match::LeftOut(..))) {
             taken.insert(at, rows[nth].line);
         }
     }
@@ -317,7 +319,7 @@ pub fn match_rows(rows: &[Row], stored: &[Stored], context: &Context) -> Vec<Mat
                 .find_map(|it| taken.get(&it.1).copied())
         };
         let is_own_export = row.version.as_ref().is_some_and(|version| version.fleet == context.fleet);
-        Match::LeftOut(match (lost_to(), by_id.get(&row.texts[Id])) {
+        let reason = match (lost_to(), by_id.get(&row.texts[Id])) {
             (Some(line), _) => say!("exchange.listed_twice", line = line),
             (_, None) if is_own_export && !context.options.replace => say!("exchange.record_has_not_arrived"),
             (_, Some(&at)) if !taken.contains_key(&at) => say!("exchange.id_of_another", name = stored[at].texts[Name]),
@@ -325,10 +327,11 @@ pub fn match_rows(rows: &[Row], stored: &[Stored], context: &Context) -> Vec<Mat
                 say!("exchange.stock_on_its_way")
             }
             _ => return Match::New,
-        })
+        };
+        Match::LeftOut(reason, by_id.get(&row.texts[Id]).copied())
     };
     let finish = |((row, found), repeat): ((&Row, Option<Match>), Option<u64>)| match repeat {
-        Some(line) => Match::LeftOut(say!("exchange.listed_twice", line = line)),
+        Some(line) => Match::LeftOut(say!("exchange.listed_twice", line = line), None),
         None => found.unwrap_or_else(|| unmatched(row)),
     };
     rows.iter().zip(matches).zip(repeats(rows, context.kind)).map(finish).collect()

@@ -172,7 +172,14 @@ pub fn plan<'a>(
         let what = [what].into_iter().chain(details(&fields)).collect::<Vec<_>>().join("; ");
         let (name, write) = (text(&fields["name"]), Some(Write::Create(kind, fields)));
         Planned {
-            decision: Decision { line: row.line(), fate: Ok(Fate::Added), remark: Some(what), write, waits: None },
+            decision: Decision {
+                line: row.line(),
+                fate: Ok(Fate::Added),
+                remark: Some(what),
+                write,
+                waits: None,
+                subject: None,
+            },
             name,
             unread: reader.unread(row),
             keys: keys.iter().map(|key| EntryId::imported_as(key)).collect(),
@@ -237,6 +244,7 @@ fn plan_again(decision: Decision, view: &RecordView, replace: bool) -> Decision 
         remark: write.is_some().then(|| remarks.join(" ")),
         write,
         waits: None,
+        subject: Some(view.id.into()),
     }
 }
 

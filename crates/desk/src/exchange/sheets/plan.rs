@@ -31,6 +31,8 @@ pub struct Decision {
     pub write: Option<Write>,
     /// The name of its person, and the text that will keep them from the public.
     pub waits: Option<(String, Unread)>,
+    /// The entry that its remark or its error may quote.
+    pub subject: Option<EntryId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,12 +60,16 @@ pub enum Roster {
 }
 
 impl Decision {
+    fn about(self, entry: &EntryId) -> Self {
+        Self { subject: Some(entry.clone()), ..self }
+    }
+
     pub fn left_out(line: u64, reason: String) -> Self {
-        Self { line, fate: Err(reason), remark: None, write: None, waits: None }
+        Self { line, fate: Err(reason), remark: None, write: None, waits: None, subject: None }
     }
 
     fn unwritten(line: u64, fate: Fate, remark: Option<String>) -> Self {
-        Self { line, fate: Ok(fate), remark, write: None, waits: None }
+        Self { line, fate: Ok(fate), remark, write: None, waits: None, subject: None }
     }
 }
 
@@ -134,7 +140,7 @@ pub fn plan<'a>(
         Match::New if context.options.namesakes != Some(Namesakes::New) && is_erased(&row) => {
             Decision::unwritten(row.line, Fate::Erased, Some(say!("erasures.row")))
         }
-        Match::LeftOut(_) if context.options.namesakes != Some(Namesakes::New) && is_erased(&row) => {
+        Match::LeftOut(..) if context.options.namesakes != Some(Namesakes::New) && is_erased(&row) => {
             match names.contains(&(row.place_key(), comparable(&row.texts[Cell::Name]))) {
                 true => Decision::unwritten(row.line, Fate::PerhapsErased, None),
                 false => Decision::unwritten(row.line, Fate::Erased, Some(say!("erasures.row"))),
@@ -162,9 +168,10 @@ pub fn plan<'a>(
             }
             _ => planner.add(&row),
         },
-        Match::Entry(at) => planner.change(&row, &stored[at], true),
-        Match::OneOfSeveral(at) => planner.change(&row, &stored[at], false),
-        Match::LeftOut(reason) => Decision::left_out(row.line, reason),
+        Match::Entry(at) => planner.change(&row, &stored[at], true).about(&stored[at].id),
+        Match::OneOfSeveral(at) => planner.change(&row, &stored[at], false).about(&stored[at].id),
+        Match::LeftOut(reason, Some(at)) => Decision::left_out(row.line, reason).about(&stored[at].id),
+        Match::LeftOut(reason, None) => Decision::left_out(row.line, reason),
     });
     rows.bad.into_iter().map(|(line, reason)| Decision::left_out(line, reason)).chain(good)
 }
@@ -242,7 +249,14 @@ impl Planner<'_> {
         }
         remark.extend(row.notes.iter().map(|(_, note)| format!("; {note}")));
         let waits = waits.map(|unread| (row.texts[Cell::Name].clone(), unread));
-        Decision { line: row.line, fate: Ok(Fate::Added), remark: Some(remark), write: Some(write), waits }
+        Decision {
+            line: row.line,
+            fate: Ok(Fate::Added),
+            remark: Some(remark),
+            write: Some(write),
+            waits,
+            subject: None,
+        }
     }
 
     fn free_field(&mut self, roster: &Roster, row: &Row) -> String {
@@ -294,6 +308,13 @@ impl Planner<'_> {
         edit.set.extend(unread);
         edit.set.extend(Unread::no_longer_left_out(row.source, &stored.id, stored.view).filter(|_| is_sure));
         let write = (!edit.set.is_empty()).then_some(Write::Edit(stored.id.record, edit));
-        Decision { line: row.line, fate: Ok(fate), remark, write, waits: waits.map(|unread| (name.clone(), unread)) }
+        Decision {
+            line: row.line,
+            fate: Ok(fate),
+            remark,
+            write,
+            waits: waits.map(|unread| (name.clone(), unread)),
+            subject: None,
+        }
     }
 }

@@ -144,7 +144,7 @@ impl Desk {
     }
 
     fn export_as(&self, fleet: &str) -> String {
-        let rows: String = self.stored().iter().map(|it| export::row(it, fleet)).collect();
+        let rows: String = self.stored().iter().map(|it| export::row(it, fleet).into_line()).collect();
         export::header(self.kind) + &rows
     }
 

@@ -6,6 +6,7 @@ mod callers;
 mod page;
 
 use std::net::SocketAddr;
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,9 +35,29 @@ const PATIENCE: Duration = Duration::from_secs(8);
 /// It blocks, and gives nothing if the shelter does not answer.
 pub type AskTheShelter = Box<dyn Fn(&PublicQuery) -> Option<PublicAnswer> + Send + Sync>;
 
+/// A site's name, read in the same way from its setting and from each request. A port is dropped, since a proxy may change it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SiteName(String);
+
+impl SiteName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for SiteName {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let authority = text.parse::<Authority>().ok().filter(|_| !text.contains('@'));
+        let name = authority.map(|it| it.host().trim_end_matches('.').to_ascii_lowercase()).filter(|it| !it.is_empty());
+        name.map(Self).ok_or("give only the name, in ASCII, such as find.example.org")
+    }
+}
+
 pub struct WebSite {
     /// With one, a request for any other name is refused.
-    pub host: Option<String>,
+    pub host: Option<SiteName>,
     pub proxies: Vec<IpNet>,
     /// Otherwise only the proxies are served, since names would cross the internet in clear.
     pub has_tls: bool,
@@ -69,10 +90,10 @@ async fn admit(
     next: Next,
 ) -> Response {
     let WebSite { host, proxies, has_tls, .. } = &serving.site;
-    let asked = request.headers().get(header::HOST).and_then(|host| host.to_str().ok()?.parse::<Authority>().ok());
+    let asked = request.headers().get(header::HOST).and_then(|host| host.to_str().ok()?.parse::<SiteName>().ok());
     let mut response = if !has_tls && !callers::is_proxy(peer.ip(), proxies) {
         (StatusCode::FORBIDDEN, "This site is served only through its proxy.").into_response()
-    } else if host.as_ref().is_some_and(|host| asked.is_none_or(|asked| !asked.host().eq_ignore_ascii_case(host))) {
+    } else if host.is_some() && asked != *host {
         (StatusCode::MISDIRECTED_REQUEST, "This site has another name.").into_response()
     } else {
         next.run(request).await

@@ -6,7 +6,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use sha2::{Digest, Sha256};
 
-use crate::outside::{News, PublicAnswer, Told};
+use crate::outside::{Covered, News, PublicAnswer, Told};
 use crate::pages::visitors::Language;
 
 const STYLE: &str = concat!(include_str!("../../../assets/visit.css"), include_str!("../../../assets/outside.css"));
@@ -90,14 +90,31 @@ pub fn render(language: &Language, name: &str, shown: &Shown) -> Markup {
     }
 }
 
-fn results(language: &Language, PublicAnswer { people, more }: &PublicAnswer) -> Markup {
+fn results(language: &Language, PublicAnswer { people, more, coverage }: &PublicAnswer) -> Markup {
     html! {
         section #results aria-label=(language.text("results")) {
+            @if coverage.held_back { p.urgent { (language.text("held-back")) } }
+            @if coverage.partial { p.urgent { (language.text("partial")) } }
             @if people.is_empty() {
                 div.person { h2 { (language.text("not-yet")) } p { (language.text("not-yet-why")) } }
             }
             @for person in people { (card(language, person)) }
             @if *more { p.urgent { (language.text("more")) } }
+        }
+        (camps(language, coverage))
+    }
+}
+
+fn camps(language: &Language, Covered { camps, .. }: &Covered) -> Markup {
+    html! {
+        @if !camps.is_empty() {
+            details.camps {
+                summary { (language.text("camps")) }
+                dl { @for camp in camps {
+                    dt { bdi { (camp.camp) } }
+                    dd { @if let Some(hours) = camp.hours { (hours) } @else { (language.text("camp-unknown")) } }
+                } }
+            }
         }
     }
 }
@@ -139,6 +156,22 @@ mod tests {
         for message in include_str!("../../../locales/outside/en.ftl").lines().filter_map(|it| it.split_once(" = ")) {
             assert!(LANGUAGES.iter().all(|language| language.has(message.0)), "{}", message.0);
         }
+    }
+
+    #[test]
+    fn the_page_says_what_the_search_did_not_cover() {
+        let page = |is_held_back: bool| {
+            let news = serde_json::json!([{ "camp": "South", "age_s": 30 * 3600 + 5, "device": "omars-phone" }]);
+            let held_back = is_held_back.then(|| serde_json::json!({ "writes": 1, "waits_for": ["omars-phone"] }));
+            let coverage = serde_json::json!({ "scope": "all_arrived", "news": news, "held_back": held_back });
+            let coverage = serde_json::from_value(coverage).unwrap();
+            let answer = crate::public_search::PublicResults { people: Vec::new(), has_more: false, coverage }.into();
+            let sent = serde_json::to_string::<PublicAnswer>(&answer).unwrap();
+            assert!(!sent.contains("omar"), "{sent}");
+            render(&LANGUAGES[0], "Ana Ruiz", &Shown::Answer(serde_json::from_str(&sent).unwrap())).into_string()
+        };
+        assert!(page(true).contains("not shown yet") && !page(false).contains("not shown yet"));
+        assert!(page(false).contains("South</bdi></dt><dd>30<"));
     }
 
     #[test]

@@ -1,0 +1,219 @@
+//! Finding people's names inside other text, such as "Tent 12, with Ana Ruiz".
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
+
+use floodline_names::{Agreement, Lookalikes, Name, fold};
+use unicode_normalization::char::is_combining_mark;
+
+/// A name is looked for as a run of at most this many words.
+const MAX_WORDS: usize = 3;
+/// What is remembered of words is forgotten at this many, which take about 2 MB.
+const MAX_REMEMBERED: usize = 30_000;
+/// These join the parts of one word of a name, as in "Mary-Jane O'Brien".
+const JOINERS: [char; 4] = ['-', '‐', '\'', '’'];
+/// Arabic and Hebrew join up to this many one-letter words to the next, as in "وفاطمة" for "and Fatima".
+const MAX_PROCLITICS: usize = 2;
+
+/// Names that can be looked up whole, or looked for in a text.
+pub struct NameSet<K> {
+    names: Vec<(Box<str>, K)>,
+    /// The rest of the fields give positions in `names`.
+    alike: Lookalikes<usize>,
+    /// Each name folded, and without its spaces.
+    squeezed: HashMap<String, Vec<usize>>,
+    /// Each name in a script that does not set a name off by spaces, without its own.
+    unspaced: BTreeMap<String, Vec<usize>>,
+    /// For a word that has been met, the names that have a word like it.
+    with_word: HashMap<String, Vec<usize>>,
+}
+
+/// A name that has been found in a text.
+pub struct Mention<K> {
+    pub of: K,
+    /// Where it is in the text, in bytes.
+    pub at: Range<usize>,
+}
+
+impl<K> Default for NameSet<K> {
+    fn default() -> Self {
+        let (names, squeezed, unspaced, with_word) = Default::default();
+        Self { names, alike: Lookalikes::for_marks(), squeezed, unspaced, with_word }
+    }
+}
+
+impl<K: Clone> NameSet<K> {
+    pub fn add(&mut self, name: &str, key: K) {
+        let position = self.names.len();
+        self.alike.add(name, position);
+        self.squeezed.entry(fold(name).replace(' ', "")).or_default().push(position);
+        let letters = String::from_iter(name.chars().filter(|&it| is_in_a_word(it)));
+        if letters.chars().all(is_unspaced) && letters.chars().count() > 1 {
+            self.unspaced.entry(letters).or_default().push(position);
+        }
+        self.names.push((name.into(), key));
+        self.with_word.clear();
+    }
+
+    /// The keys of the names on which a mark would cover this one.
+    pub fn like(&mut self, name: &str) -> Vec<K> {
+        Vec::from_iter(self.alike.of(name).into_iter().map(|(&position, _)| self.names[position].1.clone()))
+    }
+
+    /// Each run of words that is likely to be one of the names, and that leaves `spare` other words in the text.
+    /// A single word must be the very name, or ordinary places would be taken for people.
+    pub fn mentions(&mut self, text: &str, spare: usize) -> Vec<Mention<K>> {
+        if self.names.is_empty() {
+            return Vec::new();
+        }
+        let mut found = self.unspaced_mentions(text, spare);
+        let ways = [words(text, &JOINERS), words(text, &[])];
+        let longest = MAX_WORDS.min(ways[0].len().saturating_sub(spare));
+        let runs = ways.iter().flat_map(|words| (1..=longest).flat_map(|length| words.windows(length)));
+        for run in BTreeSet::from_iter(runs) {
+            let at = run[0].0..run[run.len() - 1].1;
+            // Ids and digests have stray words between their digits, such as "ada".
+            if run.len() == 1
+                && (text[..at.start].ends_with(char::is_numeric) || text[at.end..].starts_with(char::is_numeric))
+            {
+                continue;
+            }
+            let mut parts = Vec::from_iter(run.iter().map(|&(start, end)| &text[start..end]));
+            for _ in 0..=MAX_PROCLITICS {
+                found.extend(self.named_by(&parts).into_iter().map(|position| (position, at.clone())));
+                let Some(rest) = parts[0].strip_prefix(may_be_a_proclitic).filter(|it| !it.is_empty()) else { break };
+                parts[0] = rest;
+            }
+        }
+        Vec::from_iter(found.into_iter().map(|(position, at)| Mention { of: self.names[position].1.clone(), at }))
+    }
+
+    /// Most runs share no word with any name, and are never taken apart as names are.
+    fn named_by(&mut self, run: &[&str]) -> BTreeSet<usize> {
+        let written = run.join(" ");
+        let squeezed = self.squeezed.get(&fold(&written).replace(' ', ""));
+        let mut candidates = BTreeSet::from_iter(squeezed.into_iter().flatten().copied());
+        if self.with_word.len() >= MAX_REMEMBERED {
+            self.with_word.clear();
+        }
+        for &word in run {
+            if !self.with_word.contains_key(word) {
+                let agreeing = self.alike.of(word).into_iter().filter(|it| it.1 > Agreement::Different);
+                self.with_word.insert(word.into(), Vec::from_iter(agreeing.map(|it| *it.0)));
+            }
+            candidates.extend(&self.with_word[word]);
+        }
+        if !candidates.is_empty() {
+            let (name, least) = (Name::new(&written), if run.len() == 1 { Agreement::Same } else { Agreement::Likely });
+            candidates.retain(|&position| name.compare(&Name::new(&self.names[position].0)) >= least);
+        }
+        candidates
+    }
+
+    /// Where no space shows where a name begins, only its exact letters are found. A word counts as two letters.
+    fn unspaced_mentions(&self, text: &str, spare: usize) -> Vec<(usize, Range<usize>)> {
+        let mut found = Vec::new();
+        if self.unspaced.is_empty() || !text.contains(is_unspaced) {
+            return found;
+        }
+        let letters = Vec::from_iter(text.char_indices().filter(|it| is_in_a_word(it.1)));
+        for start in 0..letters.len() {
+            let mut run = String::new();
+            for (count, &(offset, letter)) in (1..).zip(&letters[start..]) {
+                run.push(letter);
+                let next = self.unspaced.range(run.clone()..).next().filter(|(name, _)| name.starts_with(&run));
+                let Some((name, positions)) = next.filter(|_| count + 2 * spare <= letters.len()) else { break };
+                let at = letters[start].0..offset + letter.len_utf8();
+                found.extend(positions.iter().filter(|_| *name == run).map(|&position| (position, at.clone())));
+            }
+        }
+        found
+    }
+}
+
+fn is_in_a_word(letter: char) -> bool {
+    letter.is_alphabetic() || is_combining_mark(letter)
+}
+
+/// Thai, Lao, Tibetan, Burmese, Khmer, and the scripts of China, Japan and Korea.
+fn is_unspaced(letter: char) -> bool {
+    matches!(letter, '\u{e00}'..='\u{109f}' | '\u{1780}'..='\u{17ff}' | '\u{3040}'..='\u{9fff}' | '\u{ac00}'..='\u{d7af}')
+}
+
+/// Any Hebrew or Arabic letter.
+fn may_be_a_proclitic(letter: char) -> bool {
+    matches!(letter, '\u{5d0}'..='\u{5ea}' | '\u{621}'..='\u{6d3}')
+}
+
+/// Where each word starts and ends. Anything but a letter parts two words, unless it is one of the `joiners` or cannot be
+/// seen. With no joiners, so does a capital after a small letter.
+fn words(text: &str, joiners: &[char]) -> Vec<(usize, usize)> {
+    let is_invisible = |letter| matches!(letter, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}');
+    let (mut words, mut last) = (Vec::<(usize, usize)>::new(), None::<char>);
+    for (offset, letter) in text.char_indices() {
+        if !is_in_a_word(letter) {
+            last = last.filter(|_| joiners.contains(&letter) || (!joiners.is_empty() && is_invisible(letter)));
+            continue;
+        }
+        let goes_on = last.is_some_and(|last| {
+            is_unspaced(last) == is_unspaced(letter)
+                && !(joiners.is_empty() && last.is_lowercase() && letter.is_uppercase())
+        });
+        let end = offset + letter.len_utf8();
+        match words.last_mut() {
+            Some(word) if goes_on => word.1 = end,
+            _ => words.push((offset, end)),
+        }
+        last = Some(letter);
+    }
+    words
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn named_in(text: &str, spare: usize) -> BTreeSet<&'static str> {
+        let mut names = NameSet::default();
+        for name in
+            ["Ana Ruiz", "Fatima Khalil", "Sean O'Brien", "Abdulrahman", "Ada", "山田 花子", "สมชาย ใจดี", "שרה כהן"]
+        {
+            names.add(name, name);
+        }
+        names.mentions(text, spare).into_iter().map(|mention| mention.of).collect()
+    }
+
+    #[test]
+    fn a_name_is_found_whatever_is_joined_to_it() {
+        let signs = "Tent 9 with:Ana Ruiz|with-Ana Ruiz's son|[Ana Ruiz]|bed2Ana Ruiz|withAna Ruiz|«Anna Ruiz»|RUIZ, ana|Ana\nRuiz|\
+            {\"with\":\"Ana Ruiz\"}|ana.ruiz@example.org|A\u{ad}na Ru\u{301}iz|AnaRuiz|Ана Руис здесь";
+        let others = [
+            ("خيمة 4 مع علي وفاطمة خليل", "Fatima Khalil"),
+            ("for Sean O’Brien.", "Sean O'Brien"),
+            ("beside Abdul Rahman", "Abdulrahman"),
+            ("テント3で山田花子さんと一緒", "山田 花子"),
+            ("อยู่กับสมชาย ใจดีที่วัด", "สมชาย ใจดี"),
+            ("אוהל עם דוד ושרה כהן", "שרה כהן"),
+        ];
+        for (text, name) in signs.split('|').map(|text| (text, "Ana Ruiz")).chain(others) {
+            assert_eq!(named_in(text, 0), [name].into(), "{text}");
+        }
+    }
+
+    #[test]
+    fn ordinary_places_and_other_people_are_not_taken_for_a_name() {
+        for text in
+            ["Santa Ana school", "Ruiz farm", "with Omar Khalil", "banana ruins", "山田小学校", "", "12 - 3", "07ada3f"]
+        {
+            assert_eq!(named_in(text, 0), [].into(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_longer_form_of_a_name_leaves_no_words_to_spare() {
+        for name in ["Ana Ruiz Lopez", "Ana Ruiz-Lopez O'Neil", "山田花子"] {
+            assert_eq!(named_in(name, 2), [].into(), "{name}");
+        }
+        assert_eq!(named_in("Bo Chen+Ana Ruiz", 2), ["Ana Ruiz"].into());
+    }
+}
