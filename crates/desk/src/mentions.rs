@@ -12,7 +12,8 @@ const MAX_WORDS: usize = 3;
 const MAX_REMEMBERED: usize = 30_000;
 /// These join the parts of one word of a name, as in "Mary-Jane O'Brien".
 const JOINERS: [char; 4] = ['-', '‐', '\'', '’'];
-/// Arabic and Hebrew join up to this many one-letter words to the next, as in "وفاطمة" for "and Fatima".
+/// The one-letter words that Arabic and Hebrew join to the next word, as in "وفاطمة" for "and Fatima".
+const PROCLITICS: [char; 12] = ['و', 'ف', 'ب', 'ل', 'ك', 'ו', 'ב', 'ל', 'כ', 'מ', 'ש', 'ה'];
 const MAX_PROCLITICS: usize = 2;
 
 /// Names that can be looked up whole, or looked for in a text.
@@ -81,7 +82,7 @@ impl<K: Clone> NameSet<K> {
             let mut parts = Vec::from_iter(run.iter().map(|&(start, end)| &text[start..end]));
             for _ in 0..=MAX_PROCLITICS {
                 found.extend(self.named_by(&parts).into_iter().map(|position| (position, at.clone())));
-                let Some(rest) = parts[0].strip_prefix(may_be_a_proclitic).filter(|it| !it.is_empty()) else { break };
+                let Some(rest) = parts[0].strip_prefix(PROCLITICS).filter(|it| !it.is_empty()) else { break };
                 parts[0] = rest;
             }
         }
@@ -138,11 +139,6 @@ fn is_in_a_word(letter: char) -> bool {
 /// Thai, Lao, Tibetan, Burmese, Khmer, and the scripts of China, Japan and Korea.
 fn is_unspaced(letter: char) -> bool {
     matches!(letter, '\u{e00}'..='\u{109f}' | '\u{1780}'..='\u{17ff}' | '\u{3040}'..='\u{9fff}' | '\u{ac00}'..='\u{d7af}')
-}
-
-/// Any Hebrew or Arabic letter.
-fn may_be_a_proclitic(letter: char) -> bool {
-    matches!(letter, '\u{5d0}'..='\u{5ea}' | '\u{621}'..='\u{6d3}')
 }
 
 /// Where each word starts and ends. Anything but a letter parts two words, unless it is one of the `joiners` or cannot be

@@ -202,6 +202,23 @@ fn a_protected_name_in_any_field_reaches_no_volunteer_no_file_no_paper_and_nobod
 }
 
 #[test]
+fn a_partner_loses_a_line_that_names_somebody_once_she_is_marked_and_gets_it_back_when_that_is_lifted() {
+    let [site, mut partner] = [Site::staffed(&[]), Site::with(&["desk,shelter,South"])];
+    partner.serve("desk");
+    let hers = create(&site, "person", None, json!({ "name": NAME, "status": "missing" }));
+    let description = format!("Has a red coat.\nStays with {NAME}.");
+    create(&site, "person", None, json!({ "name": "Bo Chen", "status": "missing", "description": description }));
+    for is_marked in [false, true, false] {
+        let edit = floodline_api::Edit { set: [("withheld".into(), is_marked.into())].into(), ..Default::default() };
+        site.api("desk").ask(&floodline_api::Request::Edit(hers.parse().unwrap(), edit)).unwrap().result.unwrap();
+        std::fs::write(partner.path("people.xml"), site.run("desk", "export people")).unwrap();
+        partner.run("desk", "import people people.xml --clear");
+        let passed_on = partner.run("desk", "export people");
+        assert!(passed_on.contains("red coat") && passed_on.contains("Stays with") != is_marked, "{passed_on}");
+    }
+}
+
+#[test]
 fn every_route_that_names_a_protected_person_to_staff_logs_it() {
     let site = Site::staffed(&[]);
     let report = json!({ "name": NAME, "age": 40, "status": "missing", "withheld": true, "looks": ["red coat"] });
@@ -214,6 +231,8 @@ fn every_route_that_names_a_protected_person_to_staff_logs_it() {
         format!("{roster}.1"),
         roster,
     ];
+    let erased = create(&site, "sighting", None, json!({ "name": NAME, "age": 80, "withheld": true }));
+    site.run("desk", &format!("erase {erased} --yes"));
     let admin = site.sign_in("desk", "admin");
     until("her family has news", || admin.page("/more").contains(NAME));
 

@@ -55,7 +55,9 @@ async fn entries_of_person(device: &Device, id: &EntryId) -> Outcome<Vec<Entry>>
 /// For the command line and other programs, so that they erase the same entries as the page would.
 async fn entries(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome<Json<serde_json::Value>> {
     let described = |entry: Entry| serde_json::json!({ "entry": entry.id, "names": entry.names });
-    Ok(Json(entries_of_person(&visit.device, &id).await?.into_iter().map(described).collect()))
+    let entries = entries_of_person(&visit.device, &id).await?;
+    entries.iter().for_each(|entry| crate::witness::shows(&entry.id));
+    Ok(Json(entries.into_iter().map(described).collect()))
 }
 
 fn entries_input<'a>(entries: impl Iterator<Item = &'a EntryId>) -> Markup {
@@ -147,6 +149,8 @@ fn card(visit: &Visit, erasure: &Erasure) -> Markup {
             @if act.revoked { " " span.pill data-status="disputed" { (term("device_state", "revoked")) } }
         }
     };
+    let named = erasure.entries.iter().filter(|it| !it.names.is_empty()).map(|it| &it.entry);
+    named.chain(erasure.stragglers.iter().map(|it| &it.entry)).for_each(crate::witness::shows);
     let names = crate::fields::distinct(erasure.entries.iter().flat_map(|entry| entry.names.clone()));
     let state = match erasure.state {
         ErasureState::Ordered => say!("erasures.is_ordered"),
