@@ -19,6 +19,7 @@ ask = Contactez le personnel des centres d’accueil
 ask-why = Beaucoup de détails ne sont donnés qu’en personne. Ce n’est ni une bonne ni une mauvaise nouvelle.
 not-yet = Pas encore de nouvelles ici
 not-yet-why = Cela ne veut pas dire que personne ne l’a retrouvée. Essayez une autre orthographe, et cherchez de nouveau demain.
+one-word = Un nom seul ne trouve que les personnes inscrites sous ce seul nom. Ajoutez son nom de famille, et cherchez de nouveau.
 more = D’autres personnes portent un nom semblable. Ajoutez un deuxième prénom, ou contactez le personnel des centres d’accueil.
 held-back = Des nouvelles sont arrivées aux centres d’accueil et ne sont pas encore affichées. Elles pourraient changer cette réponse : cherchez de nouveau plus tard.
 partial = Cette recherche n’a pas porté sur toutes les fiches des centres d’accueil.

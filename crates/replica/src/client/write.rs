@@ -120,6 +120,7 @@ impl Replica {
         {
             return Ok(earlier);
         }
+        crate::erasure::check_one_owner(&draft)?;
         let (id, chain) = self.next_write();
         let rests_on = match target {
             Target::Edit(record) => Some(record),
@@ -220,7 +221,7 @@ impl Replica {
                 self.recorder().pin(id);
             }
             if !self.make_room_for(Use::OwnWrite, bytes) {
-                self.tally.refused_writes += 1;
+                self.tally.refusals.note_write();
                 return Err(Refusal::Full);
             }
         }
