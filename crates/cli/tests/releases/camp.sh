@@ -4,7 +4,7 @@ set -euo pipefail
 program=$(realpath "$1") out=$(realpath -m "$2") sheets=$(dirname "$(realpath "$0")")
 work=$(mktemp -d)
 declare -A pids
-trap 'kill "${pids[@]}" 2>/dev/null; rm -rf "$work"' EXIT
+trap 'kill "${pids[@]}" 2>/dev/null || true; rm -rf "$work"' EXIT
 cd "$work"
 
 at() { "$program" --data "devices/$1" "${@:2}"; }

@@ -64,7 +64,7 @@ fn subjects_beyond(
 }
 
 /// The updates that made those links, or that have since set or unset them.
-fn sources_of(disk: &dyn Disk, log: &IndexedLog, links: &Links) -> Vec<UpdateId> {
+pub(crate) fn sources_of(disk: &dyn Disk, log: &IndexedLog, links: &Links) -> Vec<UpdateId> {
     let pairs: BTreeSet<_> =
         links.pairs.iter().flat_map(|(a, b)| [(a.record, b.record), (b.record, a.record)]).collect();
     let mut sources = HighWaterMarks::default();
@@ -107,7 +107,8 @@ impl Replica {
         }
         self.refresh(id);
         let is_too_large = matches!(query, Query::Marks { .. }) && !marks::can_send_marks(&self.log);
-        let answer = if is_too_large { Answer::Nothing } else { self.answer(query) };
+        let mut answer = if is_too_large { Answer::Nothing } else { self.answer(query) };
+        answer.copies_mut().into_iter().for_each(|copy| self.log.vouch_for_editors(copy));
         let mut counted = BTreeSet::new();
         let mut answer = shortened(answer, MAX_SENT_PAGE_BYTES, |record| {
             subjects_beyond(&*self.cx.disk, &self.log, record, &mut counted)
