@@ -34,6 +34,9 @@ pub struct Status {
     /// What keeps a thief from reading its data folder. A simulated device has no folder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub protection: Option<Protection>,
+    /// In words: its keystore has failed, or it needs a password and has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_trouble: Option<String>,
     /// The newest wire version that it speaks.
     #[serde(default)]
     pub wire_version: u8,

@@ -37,7 +37,8 @@ pub enum Command {
     /// Let someone sign in at this device's desk, or set their password. It is asked for, or read from standard input
     Staff {
         name: String,
-        /// volunteer, caseworker or admin [default: the role that they have, or admin for a new account]
+        /// volunteer, caseworker or admin [default: the role that they have, or volunteer for a new account, or admin for
+        /// the first]
         #[arg(long, value_parser = role)]
         role: Option<AccessScope>,
     },
@@ -80,7 +81,12 @@ impl Command {
                 let password = crate::unlocking::read_password(&format!("A password for {name}: "))?;
                 let role = role.map_or("", AccessScope::name);
                 client.submit("/staff", [("name", &*name), ("password", &password), ("role", role)])?;
-                global.output().show(&serde_json::json!({ "name": name }), || format!("{name} can now sign in."))
+                let hint = if role.is_empty() {
+                    " A new account is a volunteer's, unless it is the first or --role is given."
+                } else {
+                    ""
+                };
+                global.output().show(&serde_json::json!({ "name": name }), || format!("{name} can now sign in.{hint}"))
             }
             Self::AccessLog { file } => {
                 let mut body = open()?.client.download("/staff/log.csv")?;

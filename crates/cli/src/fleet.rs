@@ -20,6 +20,7 @@ use crate::enrol::Enrol;
 use crate::headquarters::Readdress;
 use crate::output::{Output, count, table};
 use crate::passphrase::Passphrase;
+use crate::unlocking::is_at_a_terminal;
 
 const FILE_KIND: &str = "fleet key";
 
@@ -46,9 +47,12 @@ pub enum FleetCommand {
     /// Create a fleet, and the key that enrols its devices
     Create {
         name: String,
-        /// Protect the key with a passphrase, which is asked for, or read from standard input
+        /// Protect the key with a passphrase, which is asked for, or read from standard input. At a terminal this is the default
         #[arg(long)]
         passphrase: bool,
+        /// At a terminal: leave the key with no passphrase, so that whoever has the file can open every device's folder
+        #[arg(long, conflicts_with = "passphrase")]
+        no_passphrase: bool,
         #[command(flatten)]
         key: KeyFile,
     },
@@ -193,7 +197,9 @@ impl KeyFile {
 impl Command {
     pub fn run(self, output: Output) -> Result<()> {
         match self {
-            Self::Fleet(FleetCommand::Create { name, passphrase, key }) => create(&name, passphrase, &key, output),
+            Self::Fleet(FleetCommand::Create { name, passphrase, no_passphrase, key }) => {
+                create(&name, passphrase || (is_at_a_terminal() && !no_passphrase), &key, output)
+            }
             Self::Fleet(FleetCommand::Passphrase { remove, key }) => {
                 key.change_passphrase(|| (!remove).then(Passphrase::choose).transpose())?;
                 output.show(&json!({"passphrase": !remove}), || "Done. Any copies of the key are as they were.".into())

@@ -15,7 +15,8 @@ pub fn run(device: &mut Connection, output: Output) -> Result<()> {
     let Reply::Status(status) = device.ask(Request::Status)? else { return unexpected() };
     if status.duty == "locked" {
         let why = floodline_node::FolderError::Locked(status.protection.unwrap_or(Protection::Password));
-        return output.show(&status, || format!("Device {}, a {}: {why}.", status.device, status.role));
+        let trouble = status.key_trouble.as_deref().unwrap_or_default();
+        return output.show(&status, || format!("Device {}, a {}: {why}.\n{trouble}", status.device, status.role));
     }
     let sections = [
         identity,
@@ -95,7 +96,8 @@ fn upgrade(status: &Status) -> String {
 }
 
 fn protection(status: &Status) -> String {
-    match status.protection {
+    let trouble = status.key_trouble.as_ref().map(|trouble| format!("{trouble}\n")).unwrap_or_default();
+    let state = match status.protection {
         Some(Protection::Unprotected) => {
             "It is UNPROTECTED: whoever has its data folder can read it. Give it a password with `floodline protect NAME`.\n"
         }
@@ -105,8 +107,8 @@ fn protection(status: &Status) -> String {
             "It is REVOKED, and so locked. Nothing on it is lost: the coordinator can restore it with `floodline reinstate`.\n"
         }
         None => "",
-    }
-    .into()
+    };
+    format!("{state}{trouble}")
 }
 
 fn time(status: &Status) -> String {

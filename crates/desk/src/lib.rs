@@ -6,6 +6,7 @@
 #[macro_use]
 mod words;
 
+mod accounts;
 mod address;
 mod age;
 mod appearance;
@@ -32,7 +33,6 @@ mod plans;
 mod presence;
 mod privacy;
 mod problem;
-mod protection;
 mod ration;
 mod releases;
 mod rows;

@@ -193,7 +193,7 @@ impl Folder {
                 (Some(fleet.ok_or_else(|| FolderError::NotListed(self.0.clone()))?), key.0, key.1)
             }
             (KeyFile::Vault(vault), fleet) => {
-                let contents = self.1.open(vault)?;
+                let contents = self.1.open(*vault)?;
                 (fleet.open(&contents.fleet_password), contents.certificate, contents.secret)
             }
         };

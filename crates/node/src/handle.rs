@@ -61,6 +61,7 @@ pub struct Handle {
     pub(crate) bell: Bell,
     pub(crate) time: SharedTime,
     pub(crate) enrolment: Arc<Enrolment>,
+    pub(crate) accounts_turn: Arc<tokio::sync::Mutex<()>>,
     pub(crate) keyring: crate::Keyring,
     pub(crate) access: crate::Access,
     pub(crate) reception: Arc<Reception>,
@@ -105,7 +106,9 @@ impl Handle {
         match &mut response.result {
             Ok(Reply::Status(status)) => {
                 status.failed_links.extend(self.reachability.failed_links(tokio::time::Instant::now()));
-                status.protection = self.keyring.protection().filter(|_| number.is_none());
+                if number.is_none() {
+                    (status.protection, status.key_trouble) = self.keyring.outlook();
+                }
             }
             Ok(Reply::Overview(overview)) if number.is_none() => {
                 let known = self.devices().await?.into_iter().filter(|known| known.is_unprotected);

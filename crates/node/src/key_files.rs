@@ -22,7 +22,7 @@ const SEALED_VERSION: u32 = 2;
 pub enum KeyFile {
     /// As releases before encryption wrote it.
     Clear(Box<(Certificate, SecretKey)>),
-    Vault(Vault),
+    Vault(Box<Vault>),
 }
 
 impl KeyFile {

@@ -21,10 +21,21 @@ struct Shared {
     folder: PathBuf,
     /// Held while the vault is read or changed.
     held: Mutex<Option<Held>>,
-    /// These two mirror the vault, for threads that must not wait for it.
+    /// These mirror the vault, for threads that must not wait for it.
     protection: Mutex<Option<Protection>>,
     is_unprotected: Arc<AtomicBool>,
+    passwords: Mutex<Passwords>,
+    /// This computer's keystore gave the key back when the device started.
+    keystore_works: AtomicBool,
     unlocked: Notify,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Passwords {
+    #[default]
+    NeverSet,
+    AllWithdrawn,
+    Set,
 }
 
 struct Held {
@@ -42,10 +53,24 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+pub(crate) fn keystore_trouble() -> Option<String> {
+    floodline_platform::Keystore::failure().map(|cause| format!("This computer's keystore has failed ({cause})."))
+}
+
 impl Keyring {
     pub(crate) fn of(folder: &Path) -> Self {
-        let (held, protection, is_unprotected, unlocked) = Default::default();
-        Self(Arc::new(Shared { folder: folder.to_owned(), held, protection, is_unprotected, unlocked }))
+        let (held, protection, is_unprotected, passwords, keystore_works, unlocked) = Default::default();
+        let folder = folder.to_owned();
+        Self(Arc::new(Shared { folder, held, protection, is_unprotected, passwords, keystore_works, unlocked }))
+    }
+
+    fn mirror(&self, vault: &Vault, key: FolderKey) {
+        *lock(&self.0.passwords) = match vault.has_passwords() {
+            false => Passwords::NeverSet,
+            true if vault.holders(key).is_empty() => Passwords::AllWithdrawn,
+            true => Passwords::Set,
+        };
+        self.publish(vault.protection());
     }
 
     fn publish(&self, protection: Protection) {
@@ -58,6 +83,30 @@ impl Keyring {
         *lock(&self.0.protection)
     }
 
+    pub(crate) fn keystore_works(&self) -> bool {
+        self.0.keystore_works.load(Ordering::Relaxed)
+    }
+
+    /// The folder was in the care of a keystore, but has been moved, or that keystore has failed.
+    fn has_lost_its_keystore(&self) -> bool {
+        self.protection() == Some(Protection::Keystore) && !self.keystore_works()
+    }
+
+    /// Whether the passwords of a running device's staff are to unlock it.
+    pub fn takes_passwords(&self) -> bool {
+        *lock(&self.0.passwords) != Passwords::NeverSet || self.has_lost_its_keystore()
+    }
+
+    /// What will happen at the next start of a running device, and anything that is wrong with that.
+    pub(crate) fn outlook(&self) -> (Option<Protection>, Option<String>) {
+        let protection = if self.has_lost_its_keystore() { Some(Protection::Password) } else { self.protection() };
+        let lacks_one = protection == Some(Protection::Password) && *lock(&self.0.passwords) != Passwords::Set;
+        let advice = "No password unlocks it, so a restart would need the fleet's key. Have a caseworker sign in, or run \
+                      `floodline protect NAME`.";
+        let troubles = Vec::from_iter(keystore_trouble().into_iter().chain(lacks_one.then(|| advice.into())));
+        (protection, (!troubles.is_empty()).then(|| troubles.join(" ")))
+    }
+
     pub fn is_revoked(&self) -> bool {
         self.protection() == Some(Protection::Revoked)
     }
@@ -68,20 +117,33 @@ impl Keyring {
 
     /// Opens the vault, and returns its key. From then on [`crate::Folder::enrolment`] works, whatever protects the folder.
     pub fn unlock(&self, credential: Credential) -> Result<FolderKey, FolderError> {
+        let read = || match KeyFile::read_either(&self.0.folder)? {
+            KeyFile::Vault(vault) => Ok(*vault),
+            KeyFile::Clear(_) => Err(FolderError::NotOpened),
+        };
+        // A keystore that hangs must not keep a password waiting, so nothing is held meanwhile.
+        let (key, _) = read()?.open(credential).ok_or(FolderError::NotOpened)?;
         let mut held = lock(&self.0.held);
-        let KeyFile::Vault(vault) = KeyFile::read_either(&self.0.folder)? else { return Err(FolderError::NotOpened) };
-        let (key, _) = vault.open(credential).ok_or(FolderError::NotOpened)?;
-        self.hold(&mut held, key, vault);
+        self.hold(&mut held, key, read()?);
         Ok(key)
     }
 
     /// The vault of a running device is ahead of its file if saving it has failed, so it is never replaced.
     fn hold(&self, held: &mut Option<Held>, key: FolderKey, vault: Vault) {
         if held.as_ref().is_none_or(|held| held.key != key) {
-            self.publish(vault.protection());
+            self.mirror(&vault, key);
             *held = Some(Held { key, vault });
             self.0.unlocked.notify_one();
         }
+    }
+
+    /// For a command that has only now locked the folder's store, and is to change the vault.
+    pub fn read_again(&self) -> Result<(), FolderError> {
+        let mut held = lock(&self.0.held);
+        if let (Some(held), KeyFile::Vault(vault)) = (held.as_mut(), KeyFile::read_either(&self.0.folder)?) {
+            held.vault = *vault;
+        }
+        Ok(())
     }
 
     /// What to tell the coordinator, who answers with an unlock code. Nothing if this process has the key.
@@ -125,7 +187,7 @@ impl Keyring {
         if changed != *vault {
             save_vault(&self.0.folder, &changed)?;
         }
-        self.publish(changed.protection());
+        self.mirror(&changed, *key);
         *vault = changed;
         Ok(result)
     }
@@ -141,10 +203,11 @@ impl Keyring {
         let used = self.change(|vault, key| {
             if !is_wanted {
                 vault.leave_keystore(key);
-                return Ok(());
+                return Ok(false);
             }
             vault.use_keystore(key)
         });
+        self.0.keystore_works.store(matches!(used, Ok(Ok(true))), Ordering::Relaxed);
         if let Ok(Err(error)) = used {
             tracing::warn!(%error, "this computer's keystore cannot be used");
         }

@@ -6,6 +6,7 @@
 //! [`Handle`], as the HTTP API does, and other devices reach it through its [`Surroundings`].
 
 mod access_log;
+mod accounts;
 mod admission;
 mod background;
 mod changes;
@@ -38,6 +39,7 @@ mod turns;
 mod unsaved;
 
 pub use access_log::{AccessEvent, Act, Actor};
+pub use accounts::{Account, Accounts, AccountsError, may_unlock};
 pub use admission::Overloaded;
 pub use changes::{Change, Changes};
 pub use config::{Config, ThinLink};
@@ -50,7 +52,7 @@ pub use floodline_replica::{
     Source, Undone, Unloaded, WIRE_VERSION, Wire, confirm_as_fleet, unload_in_rounds,
 };
 pub use floodline_store::{FORMAT as STORE_FORMAT, Syncing};
-pub use floodline_vault::{Credential, FolderKey, Vault, typed};
+pub use floodline_vault::{Credential, FolderKey, Holder, Tag, Vault, typed};
 pub use folder::{Addresses, Folder, FolderError, store_key};
 pub use handle::{Event, Handle, Unavailable};
 pub use http::{

@@ -167,6 +167,7 @@ impl Setup {
             changes: broadcast::Sender::new(MAX_EVENTS),
             bell: bell.clone(),
             enrolment: Arc::new(enrolment.clone()),
+            accounts_turn: Default::default(),
             keyring: folder.keyring().clone(),
             access,
             time: Default::default(),
@@ -190,6 +191,15 @@ impl Setup {
                 Box::new(field)
             }
         };
+        if folder.keyring().takes_passwords() {
+            // A kill may have come between a change of an account and that of its password.
+            let handle = handle.clone();
+            tokio::spawn(async move {
+                if let Err(error) = handle.accounts().await.reconcile().await {
+                    tracing::warn!(%error, "the folder's passwords could not be compared with the accounts");
+                }
+            });
+        }
         if self.serves_http {
             let pages = self.pages.map(|pages| pages(handle.clone())).unwrap_or_default();
             addresses.api = Some(http::serve(config, listener, handle.clone(), [pages, self.locked_pages])?);

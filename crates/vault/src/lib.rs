@@ -6,6 +6,7 @@
 
 mod codes;
 mod fleet_file;
+mod holders;
 mod password;
 mod sealed;
 pub mod typed;
@@ -15,10 +16,12 @@ use std::io;
 use floodline_api::{DeviceId, Protection};
 use floodline_fleet::{Authority, Certificate, Enrolment, Role, SecretKey};
 use floodline_platform::Keystore;
+use floodline_record::trailing::Trailing;
 use serde::{Deserialize, Serialize};
 
 pub use codes::answer_lock_code;
 pub use fleet_file::SealedFleet;
+pub use holders::{AccountVersion, Holder, Tag};
 pub use password::Stretching;
 pub use sealed::Sealed;
 
@@ -50,12 +53,11 @@ impl FolderKey {
     }
 
     /// Whether that is the tag of a slot of this person's, however their name was typed.
-    fn is_tag_of(self, name: &str, tag: &[u8; 32]) -> bool {
+    fn is_tag_of(self, name: &str, tag: &Tag) -> bool {
         typed::spellings(name).any(|name| self.tag(&name) == *tag)
     }
 
-    /// Marks a person's slot, without showing their name.
-    fn tag(self, name: &str) -> [u8; 32] {
+    fn tag(self, name: &str) -> Tag {
         *blake3::keyed_hash(&blake3::derive_key("floodline 1 slot tag", &self.0), folded(name).as_bytes()).as_bytes()
     }
 }
@@ -100,7 +102,7 @@ struct Slots {
     /// What the keystore takes to give its key back, and the folder's key under that.
     keystore: Option<(Vec<u8>, Sealed)>,
     /// Each person's tag, and the folder's key under their name and password.
-    passwords: Vec<([u8; 32], Sealed)>,
+    passwords: Vec<(Tag, Sealed)>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +122,8 @@ pub struct Vault {
     stretching: Stretching,
     access: Access,
     contents: Sealed,
+    /// Release 0.3.0 neither writes nor reads them.
+    holders: Trailing<Sealed>,
 }
 
 impl Vault {
@@ -130,7 +134,7 @@ impl Vault {
         let stretching =
             if label.role == Role::Handheld { Stretching::for_a_handheld() } else { Stretching::for_a_computer() };
         let contents = Sealed::new(CONTENTS, &key.0, &Contents { certificate, secret, fleet_password: fleet.password });
-        Self { label, stretching, access: Access::Unprotected(key), contents }
+        Self { label, stretching, access: Access::Unprotected(key), contents, holders: Trailing(None) }
     }
 
     pub fn protection(&self) -> Protection {
@@ -147,7 +151,7 @@ impl Vault {
         let key = match (credential, &self.access) {
             (Credential::Key(key), _) | (Credential::Own, &Access::Unprotected(key)) => key,
             (Credential::Fleet(authority), _) => FolderKey::from_shared(authority.agree(&self.label.link_key)),
-            (Credential::Own, Access::Protected(slots)) => slots.keystores_key()?,
+            (Credential::Own, Access::Protected(slots)) => slots.keystores_key().ok()??,
             (Credential::Password { name, password }, Access::Protected(slots)) => {
                 typed::spellings_with_name(name, password).into_iter().find_map(|(name, password)| {
                     let stretched = self.stretch(&name, &password)?;
@@ -181,18 +185,22 @@ impl Vault {
         }
     }
 
-    /// Puts the key in the care of this computer's keystore, unless that already gives it back. Without a keystore
-    /// nothing changes, so a folder that is opened on another computer still starts by itself on its own.
-    pub fn use_keystore(&mut self, key: FolderKey) -> io::Result<()> {
-        let Some(keystore) = Keystore::find() else { return Ok(()) };
+    /// Puts the key in the care of this computer's keystore, unless that already gives it back. Returns whether there is one.
+    /// Without a keystore nothing changes, so a folder that is opened on another computer still starts by itself on its own.
+    pub fn use_keystore(&mut self, key: FolderKey) -> io::Result<bool> {
+        let Some(keystore) = Keystore::find() else { return Ok(false) };
         self.change_slots(key, |slots| {
-            if slots.keystores_key() != Some(key) {
-                let handle = keystore.keep(random())?;
-                // The key that it gives back is used, and not the one that it was given, in case those differ.
-                let slot = Sealed::new(SLOT, &keystore.give_back(&handle)?, &key);
-                slots.keystore = Some((handle, slot));
+            match slots.keystores_key() {
+                Ok(given) if given == Some(key) => {}
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
+                _ => {
+                    let handle = keystore.keep(random())?;
+                    // The key that it gives back is used, and not the one that it was given, in case those differ.
+                    let slot = Sealed::new(SLOT, &keystore.give_back(&handle)?, &key);
+                    slots.keystore = Some((handle, slot));
+                }
             }
-            Ok(())
+            Ok(true)
         })
     }
 
@@ -200,37 +208,9 @@ impl Vault {
         self.change_slots(key, |slots| slots.keystore = None);
     }
 
+    /// Whether it has been given passwords, even if all have since been withdrawn.
     pub fn has_passwords(&self) -> bool {
         matches!(&self.access, Access::Protected(slots) if !slots.passwords.is_empty())
-    }
-
-    pub fn has_password_of(&self, key: FolderKey, name: &str) -> bool {
-        self.slots(key).passwords.iter().any(|(tag, _)| key.is_tag_of(name, tag))
-    }
-
-    /// It replaces any earlier password of that person.
-    pub fn set_password(&mut self, key: FolderKey, name: &str, password: &str) {
-        let (name, password) = (&typed::normal(name), &typed::normal(password));
-        let slot = Sealed::new(SLOT, &self.stretch(name, password).expect("the cost is one of this crate's"), &key);
-        self.change_slots(key, |slots| {
-            slots.passwords.retain(|(tag, _)| !key.is_tag_of(name, tag));
-            slots.passwords.push((key.tag(name), slot));
-        });
-    }
-
-    /// Returns false, and changes nothing, if that would leave the folder unprotected.
-    pub fn remove_password(&mut self, key: FolderKey, name: &str) -> bool {
-        self.change_slots(key, |slots| {
-            let is_last = slots.keystore.is_none()
-                && !slots.passwords.is_empty()
-                && slots.passwords.iter().all(|(tag, _)| key.is_tag_of(name, tag));
-            slots.passwords.retain(|(tag, _)| is_last || !key.is_tag_of(name, tag));
-            !is_last
-        })
-    }
-
-    pub fn remove_all_passwords(&mut self, key: FolderKey) {
-        self.change_slots(key, |slots| slots.passwords.clear());
     }
 
     /// Once it is no longer revoked, it has just the slots that it had before.
@@ -242,11 +222,10 @@ impl Vault {
 }
 
 impl Slots {
-    fn keystores_key(&self) -> Option<FolderKey> {
-        let (handle, slot) = self.keystore.as_ref()?;
-        let given =
-            Keystore::find()?.give_back(handle).inspect_err(|error| tracing::warn!(%error, "the keystore has failed"));
-        slot.open(SLOT, &given.ok()?)
+    fn keystores_key(&self) -> io::Result<Option<FolderKey>> {
+        let Some(((handle, slot), keystore)) = self.keystore.as_ref().zip(Keystore::find()) else { return Ok(None) };
+        let given = keystore.give_back(handle).inspect_err(|error| tracing::warn!(%error, "the keystore has failed"));
+        Ok(slot.open(SLOT, &given?))
     }
 
     fn into_access(self, key: FolderKey, is_revoked: bool) -> Access {
@@ -300,13 +279,16 @@ mod tests {
     }
 
     #[test]
-    fn a_password_that_is_replaced_or_removed_opens_nothing_but_the_last_one_stays() {
-        let (_, key, mut vault) = protected();
-        assert!(!vault.remove_password(key, "amy") && opens(&vault, AMY));
+    fn a_password_that_is_replaced_or_withdrawn_opens_nothing_and_the_vault_stays_protected() {
+        let (authority, key, mut vault) = protected();
         vault.set_password(key, "Bo", "another password");
         vault.set_password(key, "AMY", "a new password");
-        assert!(!opens(&vault, AMY) && opens(&vault, BO));
-        assert!(vault.remove_password(key, "bo") && !opens(&vault, BO) && vault.has_password_of(key, "Amy"));
+        assert!(!opens(&vault, AMY) && opens(&vault, BO) && !shows(&vault, b"AMY"));
+        vault.withdraw(key, key.tag("bo"));
+        assert!(!opens(&vault, BO) && vault.has_password_of(key, "Amy"));
+        vault.withdraw(key, key.tag("amy"));
+        assert!(vault.holders(key).is_empty() && vault.has_passwords() && !opens(&vault, Credential::Own));
+        assert!(opens(&vault, Credential::Fleet(&authority)));
     }
 
     #[test]

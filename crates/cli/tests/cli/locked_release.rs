@@ -68,7 +68,7 @@ fn assert_has_staff_and_tray(site: &Site) {
         ["/sighting", "/missing", "/staff"]
             .map(|page| browse(api, &format!("GET {page}"), &cookie, "").contains("200 OK"))
     };
-    let roles = ["Val", "Jose%CC%81", "Amy"].map(opens);
+    let roles = ["Val", "Jos%C3%A9", "Amy"].map(opens);
     assert_eq!(roles, [[true, false, false], [true, true, false], [true; 3]]);
     until("the tray has the draft", || site.page("desk", "/tray").contains("Tomas Berg"));
 }

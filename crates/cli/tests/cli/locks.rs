@@ -71,7 +71,7 @@ fn a_laptop_that_is_set_up_at_its_desk_starts_only_with_a_password_or_the_fleets
     site.shows("desk", "status", &["UNPROTECTED"]);
     assert!(site.browse("desk", "GET /sign-in", "").contains(r#"name="protect" value="yes" checked"#));
     assert!(site.browse("desk", "POST /sign-in", &format!("{AMY}&protect=yes")).starts_with("HTTP/1.1 303"));
-    site.with_password("desk", "staff Bo", "another password").unwrap();
+    site.with_password("desk", "staff Bo --role caseworker", "another password").unwrap();
     site.run("desk", SIGHTING);
     assert_eq!(site.protection("desk"), "password");
     secrets.assert_hidden();
@@ -110,7 +110,7 @@ fn a_desk_that_already_has_staff_is_protected_from_its_page_and_follows_their_ac
     let mut site = Site::with(&["desk,shelter,North"]);
     site.serve("desk");
     site.with_password("desk", "staff amy", "high ground").unwrap();
-    site.with_password("desk", "staff bo", "another password").unwrap();
+    site.with_password("desk", "staff bo --role admin", "another password").unwrap();
     let signed_in = site.browse("desk", "POST /sign-in", AMY);
     let cookie = signed_in.lines().find_map(|line| line.strip_prefix("set-cookie: ")?.split(';').next()).unwrap();
     let as_amy = |route, form| browse(site.addresses("desk").api.unwrap(), route, cookie, form);

@@ -1,6 +1,7 @@
 //! The `floodline` program, run as a person would run it.
 
 mod access_log;
+mod accounts;
 mod alarms;
 mod backups;
 mod bad_input;

@@ -250,7 +250,7 @@ fn a_role_changes_at_once_and_the_last_administrator_stays() {
     assert!(volunteer.is_admitted_to("GET /waiting") && !volunteer.is_admitted_to("GET /staff"));
 
     // A new password leaves the role as it is, whoever sets it.
-    admin.send("/staff", "name=volunteer&password=high+ground&role_if_new=admin");
+    admin.send("/staff", "name=volunteer&password=high+ground&existing=yes");
     site.with_password("desk", "staff volunteer", PASSWORD).unwrap();
     site.sign_in("desk", "volunteer").send("/password", "password=high+ground&name=admin&role=admin");
     let volunteer = site.sign_in("desk", "volunteer");
@@ -261,7 +261,8 @@ fn a_role_changes_at_once_and_the_last_administrator_stays() {
     );
 
     site.with_password("desk", "staff noor", PASSWORD).unwrap();
-    assert!(site.sign_in("desk", "noor").is_admitted_to("GET /staff"));
+    let noor = site.sign_in("desk", "noor");
+    assert!(noor.is_admitted_to("GET /sighting") && !noor.is_admitted_to("GET /waiting"));
 }
 
 #[test]

@@ -6,6 +6,7 @@ work=$(mktemp -d)
 declare -A pids
 trap 'kill "${pids[@]}" 2>/dev/null; rm -rf "$work"' EXIT
 cd "$work"
+exec </dev/null
 
 at() { "$program" --data "devices/$1" "${@:2}"; }
 write() { at "$@" --json | grep -o '"record":"[^"]*' | cut -d'"' -f4; }

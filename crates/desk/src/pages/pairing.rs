@@ -51,16 +51,16 @@ pub async fn submit(Extension(visit): Visitor, headers: HeaderMap, Form(typed): 
         if !has_the_code(&visit, &typed) {
             return Err(Problem::invalid(say!("pairing.ended")));
         }
-        let member = try_password(&visit, typed.get("name"), password(&typed)).await?;
+        let verified = try_password(&visit, typed.get("name"), password(&typed)).await?;
         let (mut paired, mut response) = (visit.clone(), Redirect::to("/").into_response());
         if visit.channel == Channel::Unpaired {
             let user_agent = headers.get(header::USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default();
-            let browser = Browser::new(visit.desk.handle.actor(&member.name, visit.address), user_agent);
+            let browser = Browser::new(visit.desk.handle.actor(&verified.member.name, visit.address), user_agent);
             let (secret, channel) = browsers::pair(&visit.device, browser).await?;
             paired.channel = channel;
             paired.set_cookie(&mut response, PAIRED, &secret);
         }
-        paired.set_cookie(&mut response, "staff", &sign_in::begin(&paired, &member, password(&typed)).await?);
+        paired.set_cookie(&mut response, "staff", &sign_in::begin(&paired, verified).await?);
         paired.unlock(&mut response);
         Ok(response)
     };

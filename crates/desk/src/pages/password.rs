@@ -7,7 +7,8 @@ use maud::{Markup, html};
 use super::form::{self, Typed};
 use super::frame::Page;
 use super::sign_in::password;
-use super::staff::{check_own_password, own_password, save_account};
+use super::staff::{ask_for, own_password};
+use crate::accounts::{Change, Whose};
 use crate::problem::{Outcome, Problem};
 use crate::staff::MIN_PASSWORD;
 use crate::visit::Visitor;
@@ -35,7 +36,7 @@ pub async fn change(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
     if visit.token.is_none() {
         return Err(Problem::invalid(say!("staff.no_account")));
     }
-    check_own_password(&visit, &typed).await?;
-    save_account(&visit, visit.staff_name(), password(&typed), None, false).await?;
-    Ok(Redirect::to("/sign-in"))
+    let (name, password) = (visit.staff_name().into(), password(&typed).into());
+    let change = Change::Password { whose: Whose::Existing, name, password, role: None, protects: false };
+    ask_for(&visit, &typed, change).await.map(|_| Redirect::to("/sign-in"))
 }

@@ -8,9 +8,9 @@ use maud::{Markup, html};
 
 use super::form::{self, Input, Shape, Typed, hidden};
 use super::frame::Page;
+use crate::accounts::{self, Asker, Change, Whose};
 use crate::problem::{Outcome, Problem};
-use crate::protection;
-use crate::staff::{self, MIN_PASSWORD, Member};
+use crate::staff::{self, MIN_PASSWORD, Verified};
 use crate::visit::{Visit, Visitor};
 
 /// Stands in for a sign-in's token in a browser that has been left to the public.
@@ -37,7 +37,7 @@ pub fn password(typed: &Typed) -> &str {
 }
 
 /// Checks a password, within the ration of guesses, and logs a wrong one.
-pub async fn try_password(visit: &Visit, name: &str, password: &str) -> Outcome<Member> {
+pub async fn try_password(visit: &Visit, name: &str, password: &str) -> Outcome<Verified> {
     let (desk, device) = (&visit.desk, &visit.device);
     desk.wrong_passwords.take(visit.address)?;
     let checked = staff::check_password(&desk.hashing, device, name, password).await;
@@ -45,7 +45,7 @@ pub async fn try_password(visit: &Visit, name: &str, password: &str) -> Outcome<
         Ok(_) => desk.wrong_passwords.give_back(visit.address),
         Err(problem) if problem.status == StatusCode::UNAUTHORIZED => {
             // What was typed for a name may be a password, or a missing person.
-            let account = staff::member(device, name).await?.map(|member| member.name).unwrap_or_default();
+            let account = staff::account(device, name).await?.map(|account| account.name).unwrap_or_default();
             desk.handle.log_acts(&visit.actor(), vec![(Act::WrongPassword, account)]).await?;
         }
         Err(_) => {}
@@ -54,20 +54,16 @@ pub async fn try_password(visit: &Visit, name: &str, password: &str) -> Outcome<
 }
 
 /// Signs in somebody whose password `try_password` has passed, and gives the token for their browser.
-pub async fn begin(visit: &Visit, member: &Member, password: &str) -> Outcome<String> {
-    let by = visit.desk.handle.actor(&member.name, visit.address);
-    let token = staff::sign_in(&visit.device, by, visit.channel.browser()).await?;
-    if member.may_unlock() {
-        protection::note_sign_in(&visit.desk, &member.name, password).await;
-    }
-    Ok(token)
+pub async fn begin(visit: &Visit, verified: Verified) -> Outcome<String> {
+    let actor = visit.desk.handle.actor(&verified.member.name, visit.address);
+    accounts::sign_in(&visit.desk, actor, verified, visit.channel.browser()).await
 }
 
 /// Whoever sets a device up is at the device, and may make its first account in a browser. Once the device has any
 /// record to protect, being first at its keyboard is not enough, and it takes the command.
 async fn may_make_first_account(visit: &Visit) -> Outcome<bool> {
     let device = &visit.device;
-    if !visit.is_local || !staff::is_new_desk(device).await? {
+    if !visit.is_local || !accounts::is_new_desk(&visit.desk).await? {
         return Ok(false);
     }
     let status = device.status().await?;
@@ -77,7 +73,7 @@ async fn may_make_first_account(visit: &Visit) -> Outcome<bool> {
 
 async fn sign_in_page(visit: &Visit, typed: &Typed) -> Outcome<Page> {
     let is_first = staff::members(&visit.device).await?.is_empty();
-    let is_lost = is_first && !staff::is_new_desk(&visit.device).await?;
+    let is_lost = is_first && visit.device.rows(|rows| Ok(rows.0.may_have_lost_some())).await?;
     let body = html! {
         h1 { (say!("staff.sign_in")) }
         div.card.sheet {
@@ -95,7 +91,7 @@ async fn sign_in_page(visit: &Visit, typed: &Typed) -> Outcome<Page> {
                 } @else {
                     @if is_first { p { (say!("staff.first")) } }
                     (credentials(typed, is_first))
-                    @if is_first && protection::is_unprotected(&visit.desk) {
+                    @if is_first && accounts::is_unprotected(&visit.desk) {
                         label.check {
                             input type="checkbox" name=(PROTECT) value="yes" checked;
                             span { span.label { (say!("protection.offer")) } span.hint { (say!("protection.offer_means")) } }
@@ -124,10 +120,12 @@ pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
             return Err(Problem::new(StatusCode::FORBIDDEN, say!("staff.not_here")));
         }
         if may_make_first_account(&visit).await? {
-            super::staff::save_account(&visit, name, password(&typed), None, typed.get(PROTECT) == "yes").await?;
+            let asker = Asker { actor: visit.desk.handle.actor(name, visit.address), verified: None };
+            let (name, password, protects) = (name.into(), password(&typed).into(), typed.get(PROTECT) == "yes");
+            let first = Change::Password { whose: Whose::First, name, password, role: None, protects };
+            accounts::change(&visit.desk, asker, first).await?;
         }
-        let member = try_password(&visit, name, password(&typed)).await?;
-        begin(&visit, &member, password(&typed)).await
+        begin(&visit, try_password(&visit, name, password(&typed)).await?).await
     };
     let token = match sign_in.await {
         Ok(token) => token,

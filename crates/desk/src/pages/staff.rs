@@ -3,31 +3,53 @@
 use axum::response::Redirect;
 use axum::{Extension, Form};
 use floodline_api::AccessScope;
+use floodline_node::Tag;
 use maud::{Markup, html};
 
-use super::form::{self, Typed};
+use super::form::{self, Typed, hidden};
 use super::frame::Page;
 use super::sign_in::{PROTECT, credentials, password, try_password};
+use crate::accounts::{self, Asker, Change, Whose};
 use crate::problem::{Outcome, Problem};
-use crate::staff::Member;
+use crate::staff::{self, MIN_PASSWORD, Member, Verified};
 use crate::visit::{Visit, Visitor};
 use crate::words::term;
-use crate::{protection, staff};
 
 /// Each tab's address, and its wording under `staff_tab`.
 const TABS: [(&str, &str); 3] = [("/staff", "accounts"), ("/staff/browsers", "browsers"), ("/staff/log", "log")];
 const OWN_PASSWORD: &str = "own_password";
 const ROLE: &str = "role";
-/// The form that sets a password also adds accounts, and must not change the role of one that exists.
+/// Only the form that adds an account has this, and that form never changes one that exists.
 const ROLE_IF_NEW: &str = "role_if_new";
+/// The form that sets a new password has this, and never adds an account.
+const EXISTING: &str = "existing";
+/// A password that belongs to no account, by its tag in hexadecimal.
+const SLOT: &str = "slot";
+
+fn account_input(members: &[Member]) -> Markup {
+    html! {
+        label.field {
+            span.label { (say!("staff.account")) }
+            select name="name" required {
+                option value="" {}
+                @for Member { name, .. } in members { option value=(name) { (name) } }
+            }
+        }
+    }
+}
+
+fn hexadecimal(tag: Tag) -> String {
+    blake3::Hash::from(tag).to_hex().to_string()
+}
 
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let typed = &Typed::default();
     let members = staff::members(&visit.device).await?;
+    let strangers = visit.desk.handle.accounts().await.strangers().await?;
     let body = html! {
         p.lead { (say!("staff.lead")) }
         div.columns.even {
-            @if protection::is_unprotected(&visit.desk) && visit.token.is_some() {
+            @if accounts::is_unprotected(&visit.desk) && visit.token.is_some() {
                 section.card.sheet {
                     h2 { (say!("protection.title")) }
                     (form::action("/staff/protect", html! {
@@ -41,12 +63,28 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                 h2 { (say!("staff.add_title")) }
                 (form::post("/staff", typed, html! {
                     (credentials(typed, true))
-                    div.fields { (role_input(ROLE_IF_NEW, say!("staff.role_if_new"))) }
+                    div.fields { (role_input(ROLE_IF_NEW, say!("staff.role"))) }
                     (own_password(&visit))
                     button.primary { (say!("form.save")) }
                 }))
             }
             @if !members.is_empty() {
+                section.card.sheet {
+                    h2 { (say!("staff.reset_title")) }
+                    (form::action("/staff", html! {
+                        (hidden(EXISTING, "yes"))
+                        div.fields {
+                            (account_input(&members))
+                            label.field {
+                                span.label { (say!("staff.new_password")) }
+                                span.hint { (say!("staff.password_hint", least = MIN_PASSWORD)) }
+                                input type="password" name="password" required autocomplete="new-password";
+                            }
+                        }
+                        (own_password(&visit))
+                        button { (say!("staff.reset")) }
+                    }))
+                }
                 section.card.sheet {
                     h2 { (say!("staff.role_title")) }
                     dl.facts { @for role in AccessScope::ROLES.map(AccessScope::name) {
@@ -54,13 +92,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                     } }
                     (form::action("/staff/role", html! {
                         div.fields {
-                            label.field {
-                                span.label { (say!("staff.account")) }
-                                select name="name" required {
-                                    option value="" {}
-                                    @for Member { name, .. } in &members { option value=(name) { (name) } }
-                                }
-                            }
+                            (account_input(&members))
                             (role_input(ROLE, say!("staff.role")))
                         }
                         (own_password(&visit))
@@ -79,6 +111,20 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                             td.end {
                                 button name="name" value=(name) data-confirm=(say!("staff.remove_sure", name = name)) { (say!("staff.remove")) }
                             }
+                        } } } }
+                    }))
+                }
+            }
+            @if !strangers.is_empty() {
+                section.card.sheet {
+                    h2 { (say!("protection.strangers_title")) }
+                    (form::action("/staff/remove", html! {
+                        p { (say!("protection.strangers")) }
+                        button hidden disabled {}
+                        (own_password(&visit))
+                        table { tbody { @for stranger in strangers { tr {
+                            th scope="row" { bdi { (stranger.name.unwrap_or_else(|| say!("protection.unnamed"))) } }
+                            td.end { button name=(SLOT) value=(hexadecimal(stranger.tag)) { (say!("staff.remove")) } }
                         } } } }
                     }))
                 }
@@ -128,79 +174,45 @@ pub fn own_password(visit: &Visit) -> Markup {
 }
 
 /// A desk that was left signed in must not give whoever finds it a lasting way in, or a way to shut others out.
-pub async fn check_own_password(visit: &Visit, typed: &Typed) -> Outcome<()> {
-    if let (Some(_), Some(Member { name, .. })) = (&visit.token, &visit.staff) {
-        let own_password = typed.0.get(OWN_PASSWORD).map_or("", String::as_str);
-        try_password(visit, name, own_password).await?;
-    }
-    Ok(())
+/// A token needs no password.
+pub async fn check_own_password(visit: &Visit, typed: &Typed) -> Outcome<Option<Verified>> {
+    let (Some(_), Some(Member { name, .. })) = (&visit.token, &visit.staff) else { return Ok(None) };
+    try_password(visit, name, typed.0.get(OWN_PASSWORD).map_or("", String::as_str)).await.map(Some)
 }
 
-/// Takes a password out of those that unlock the device, before its account is removed or given a `role` that may not.
-async fn withdraw_unlocking(visit: &Visit, name: &str, role: Option<AccessScope>) -> Outcome<()> {
-    if role.is_some_and(|role| Member { name: name.into(), role }.may_unlock()) {
-        return Ok(());
-    }
-    // An account that must stay as it is must keep its way in.
-    staff::check_change(&visit.device, name, role).await?;
-    protection::remove_password(&visit.desk, name).await
-}
-
-/// As `staff::add`, and it keeps the passwords that unlock the device in step.
-pub async fn save_account(
-    visit: &Visit,
-    name: &str,
-    password: &str,
-    role: Option<AccessScope>,
-    protects: bool,
-) -> Outcome<()> {
-    staff::check_credentials(name, password)?;
-    // The first account is made by its owner.
-    let by = visit.desk.handle.actor(visit.staff.as_ref().map_or(name, |staff| &staff.name), visit.address);
-    if role.is_some() {
-        withdraw_unlocking(visit, name, role).await?;
-    }
-    if staff::add(&visit.desk.hashing, &visit.device, name, password, role, by).await?.may_unlock() {
-        protection::set_password(&visit.desk, name, password, protects).await?;
-    }
-    Ok(())
+/// Makes a change, if the form has the asker's own password.
+pub async fn ask_for(visit: &Visit, typed: &Typed, change: Change) -> Outcome<Redirect> {
+    let asker = Asker { actor: visit.actor(), verified: check_own_password(visit, typed).await? };
+    accounts::change(&visit.desk, asker, change).await?;
+    Ok(Redirect::to("/staff"))
 }
 
 pub async fn add(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
-    check_own_password(&visit, &typed).await?;
-    let (name, existing) = (typed.get("name"), staff::member(&visit.device, typed.get("name")).await?);
-    if let Some(nearly_it) = existing.as_ref().filter(|member| member.name != name) {
-        return Err(Problem::invalid(say!("staff.name_taken", name = nearly_it.name)));
-    }
-    let if_new = existing.is_none().then(|| typed.get(ROLE_IF_NEW));
-    let role = [typed.get(ROLE)].into_iter().chain(if_new).find(|text| !text.is_empty()).map(read_role).transpose()?;
-    save_account(&visit, name, password(&typed), role, typed.get(PROTECT) == "yes").await?;
-    Ok(Redirect::to("/staff"))
+    let whose = match (typed.get(ROLE_IF_NEW), typed.get(EXISTING)) {
+        ("", "") => Whose::NewOrExisting,
+        ("", _) => Whose::Existing,
+        _ => Whose::New,
+    };
+    let role = [ROLE, ROLE_IF_NEW].map(|input| typed.get(input)).into_iter().find(|text| !text.is_empty());
+    let (name, password) = (typed.get("name").into(), password(&typed).into());
+    let (role, protects) = (role.map(read_role).transpose()?, typed.get(PROTECT) == "yes");
+    ask_for(&visit, &typed, Change::Password { whose, name, password, role, protects }).await
 }
 
 pub async fn set_role(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
-    check_own_password(&visit, &typed).await?;
     let (name, role) = (typed.get("name"), read_role(typed.get(ROLE))?);
-    withdraw_unlocking(&visit, name, Some(role)).await?;
-    staff::set_role(&visit.device, name, role, visit.actor()).await?;
-    let is_own = name == visit.staff_name();
-    Ok(Redirect::to(if is_own && role != AccessScope::Admin { "/" } else { "/staff" }))
+    let back = ask_for(&visit, &typed, Change::Role(name.into(), role)).await?;
+    Ok(if name == visit.staff_name() && role != AccessScope::Admin { Redirect::to("/") } else { back })
 }
 
 pub async fn protect(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
-    let (Some(_), Some(Member { name, .. }), Some(own_password)) =
-        (&visit.token, &visit.staff, typed.0.get(OWN_PASSWORD))
-    else {
-        return Err(Problem::invalid(say!("staff.wrong")));
-    };
-    check_own_password(&visit, &typed).await?;
-    protection::set_password(&visit.desk, name, own_password, true).await?;
-    Ok(Redirect::to("/staff"))
+    ask_for(&visit, &typed, Change::Protection).await
 }
 
 pub async fn remove(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
-    check_own_password(&visit, &typed).await?;
-    withdraw_unlocking(&visit, typed.get("name"), None).await?;
-    staff::remove(&visit.device, typed.get("name"), visit.actor()).await?;
-    Ok(Redirect::to("/staff"))
+    let change = match blake3::Hash::from_hex(typed.get(SLOT)) {
+        Ok(tag) => Change::Withdrawal(tag.into()),
+        Err(_) => Change::Removal(typed.get("name").into()),
+    };
+    ask_for(&visit, &typed, change).await
 }

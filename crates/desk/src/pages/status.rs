@@ -32,7 +32,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
             p.lead { bdi { (status.name) } " · " (term("role", &status.role)) " · " (term("duty", &status.duty)) }
             @if status.catching_up || status.rolled_back { (held_up(&say!("device.catching_up"), way_on)) }
             (time(status.time))
-            @if crate::protection::is_unprotected(&visit.desk) && !visit.is_demonstration() {
+            @if crate::accounts::is_unprotected(&visit.desk) && !visit.is_demonstration() {
                 p.notice.warning { (icon("warning")) span { (say!("protection.unprotected")) " " a href="/staff" { (say!("protection.title")) } } }
             }
             @if status.needs_upgrade.is_some() { p.notice.warning { (icon("warning")) (say!("device.needs_upgrade")) } }

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 
 use super::reply::{Outcome, Problem};
 use super::request::IgnoredBody;
-use crate::{Changes, DeskBackup, Extent, Handle, Unavailable};
+use crate::{AccountsError, Changes, DeskBackup, Extent, Handle, Unavailable};
 
 /// Room for the largest single piece, after a helping of small ones.
 const MAX_BODY_BYTES: usize = 2 << 20;
@@ -100,7 +100,17 @@ async fn load_desk(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {
 
 async fn unload_desk(State(handle): State<Handle>, body: Bytes) -> Outcome {
     let backup: DeskBackup = unpack(&body)?;
-    let added = handle.desk(move |rows| backup.restore(rows)).await?.map_err(Unavailable::Disk)?;
+    let (accounts, restoring) = (handle.accounts().await, handle.clone());
+    // A client that hangs up must not leave the vault behind the accounts.
+    let restore = tokio::spawn(async move {
+        accounts.reconcile().await?;
+        let added = restoring.desk(move |rows| backup.restore(rows)).await?.map_err(Unavailable::Disk)?;
+        accounts.reconcile().await.map(|()| added)
+    });
+    let added = restore.await.map_err(|_| Unavailable::Stopped)?.map_err(|error| match error {
+        AccountsError::Store(error) => error.into(),
+        AccountsError::Vault(error) => Problem::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", error),
+    })?;
     // This starts the standing searches. Nobody listens on a device that has no desk.
     let _ = handle.changes.send(Changes::DeskRestored);
     pack(added)

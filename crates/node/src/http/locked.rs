@@ -102,7 +102,12 @@ pub fn wait_for_key(folder: &Folder, config: &Config, pages: Router) -> Result<T
         ..Status::default()
     };
     let api = Router::new()
-        .route(WHILE_WAITING[0], get(async move || answer(status, Session::default())))
+        .route(
+            WHILE_WAITING[0],
+            get(async move || {
+                answer(Status { key_trouble: crate::keyring::keystore_trouble(), ..status }, Session::default())
+            }),
+        )
         .route(WHILE_WAITING[1], post(unlock));
     let gate = Gate { keyring: keyring.clone(), pages };
     let router = super::guarded(api, config, access).with_state(keyring.clone());

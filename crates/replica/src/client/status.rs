@@ -106,6 +106,7 @@ impl Replica {
             camp: self.me.camp.map(|camp| self.membership.camp_name(camp)),
             duty: duty.into(),
             protection: None,
+            key_trouble: None,
             wire_version: self.cx.wire.0,
             needs_upgrade: crate::extensions::upgrade_needed(&*self.cx.disk, self.cx.wire),
             time: self.time.estimate(),

@@ -49,7 +49,7 @@ final class Program {
 
     /** The node must be running. */
     void setPassword(String name, String password) throws IOException, InterruptedException {
-        run(password + "\n", "staff", "--", name);
+        run(password + "\n", "staff", "--role=admin", "--", name);
         passwordMarker().createNewFile();
     }
 
