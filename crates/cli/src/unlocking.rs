@@ -98,10 +98,12 @@ pub fn open_folder(global: &Global, key: Option<&KeyFile>) -> Result<Folder> {
                 eprint!("This reads the data folder, which needs a password. Your name: ");
                 name = io::stdin().lines().next().transpose()?.filter(|name| !name.trim().is_empty());
             }
+            let is_open_at_its_desk = || {
+                let is_running = matches!(floodline_store::lock(folder.path()), Err(OpenError::InUse(_)));
+                is_running && protection != Protection::Revoked && status(global).is_ok_and(|it| it.duty != "locked")
+            };
             ensure!(
-                !has_no_way_in
-                    || name.is_some()
-                    || !status(global).is_ok_and(|it| it.duty != "locked" && protection != Protection::Revoked),
+                !has_no_way_in || name.is_some() || !is_open_at_its_desk(),
                 "the device is running, but this command reads its data folder, which is protected: add --unlock-as NAME and \
                  give that password, or --fleet with the fleet's key"
             );

@@ -55,9 +55,9 @@ fn overlap<T: Send>(
 
 #[test]
 fn somebody_who_signs_in_or_changes_their_password_as_they_are_removed_keeps_nothing() {
-    let site = protected();
-    let (admin, api) = (site.sign_in("desk", "admin"), site.addresses("desk").api.unwrap());
     for changes_it in [true, false] {
+        let site = protected();
+        let (admin, api) = (site.sign_in("desk", "admin"), site.addresses("desk").api.unwrap());
         let cookie = std::sync::Mutex::new(String::new());
         overlap(
             |name| {
@@ -86,7 +86,8 @@ fn a_sign_in_that_overlaps_a_new_password_does_not_outlast_it() {
     overlap(
         |name| site.with_password("desk", &format!("staff {name} --role caseworker"), PASSWORD).unwrap(),
         |name| drop(admin.send("/staff", &format!("name={name}&password=another+password&existing=yes"))),
-        |name| sign_in(api, &format!("name={name}&password=high+ground")),
+        // It signs in again and again, for as long as the old password works.
+        |name| std::iter::from_fn(|| sign_in(api, &format!("name={name}&password=high+ground"))).take(50).last(),
         |name, cookie| {
             assert!(!browse(api, "GET /missing", &cookie.unwrap_or_default(), "").contains("200 OK"), "{name}")
         },
