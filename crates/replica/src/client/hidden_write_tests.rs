@@ -129,3 +129,26 @@ fn a_write_with_a_later_releases_extension_is_written_again_only_after_an_upgrad
     let write = listed(&mut bed).remove(0);
     write_again(&mut bed, write).unwrap();
 }
+
+#[test]
+fn what_follows_a_held_back_sighting_of_an_erased_person_is_hidden_with_it() {
+    let (mut bed, _, report) = held_back(false, |bed, _, report| {
+        let first = create(bed, PHONE, Kind::Sighting, Some(report), json!({"name": "Cy Dun"}));
+        bed.edit(PHONE, first, json!({"set": {"name": "Cy Dunn", "place": "Safe house"}}));
+        create(bed, PHONE, Kind::Sighting, Some(first), json!({"name": "Cy Dunn", "place": "Pier"}));
+    });
+    let erasure = bed.erase(DESK, &[report.into()]);
+    bed.confirm_with_key(DESK, erasure, 255).unwrap();
+    let writes = listed(&mut bed);
+    assert!(writes.len() == 3 && !json!(writes).to_string().contains("Dun"), "{writes:?}");
+    for later in &writes[1..] {
+        assert!(
+            matches!(write_again(&mut bed, later.clone()), Err(Refusal::Invalid(advice)) if advice.contains("first"))
+        );
+    }
+    for write in writes {
+        let record = write.record;
+        write_again(&mut bed, write).unwrap();
+        assert!(bed.is_erased(DESK, record) && !json!(listed(&mut bed)).to_string().contains("Dun"));
+    }
+}

@@ -9,6 +9,7 @@ mod forgotten;
 mod gathered;
 #[cfg(test)]
 mod hidden_write_tests;
+mod hidden_writes;
 mod history;
 mod last_copy;
 pub(crate) mod marks;
@@ -44,6 +45,7 @@ use rand_chacha::rand_core::RngCore;
 
 pub(crate) use self::carrying_on::Loss;
 use self::gathered::Gathered;
+use self::hidden_writes::HiddenWrites;
 pub(crate) use self::history::History;
 use self::history::{Recorder, Viewpoint};
 use self::paging::Paging;
@@ -55,7 +57,7 @@ pub(crate) use self::shown::Known;
 use self::shown_copies::ShownCopies;
 pub(crate) use self::sights::Moment;
 pub(crate) use self::status::Tally;
-pub(crate) use self::stranded::{StrandedWrites, screened};
+pub(crate) use self::stranded::StrandedWrites;
 use self::unread::unread;
 pub(crate) use self::view::Presenter;
 use crate::custody::Standing;
@@ -344,8 +346,11 @@ impl Replica {
         token.iter().filter(|_| !behind).for_each(|token| self.inherit(token, number));
         let presenter = self.presenter();
         let mut screen = Screen::new(&presenter, is_screened);
-        let is_written_again = self.stranded().restore_hidden_part(&mut screen, &mut request);
-        let preempted = screen.preempt(&request).filter(|_| !is_written_again);
+        let preempted = match HiddenWrites::new(self.stranded(), &mut screen).complete(&mut request) {
+            Ok(true) => None,
+            Ok(false) => screen.preempt(&request),
+            Err(refusal) => Some(Err(refusal)),
+        };
         let result = match request {
             _ if let Some(result) = preempted => result,
             Request::Erasures => Ok(Reply::Erasures(Clerk(self.presenter()).list())),
@@ -366,8 +371,14 @@ impl Replica {
                 })
             }
             // A client that made those writes finds the device behind for good.
-            Request::Stranded { from } => Ok(Reply::Stranded(self.stranded().list(from))),
-            Request::HeldBack { from } => self.stranded().list_held_back(from).map(Reply::Stranded),
+            Request::Stranded { from } | Request::HeldBack { from } => {
+                let (stranded, presenter) = (self.stranded(), self.presenter());
+                let is_own = matches!(request, Request::Stranded { .. });
+                let page = if is_own { Ok(stranded.list(from)) } else { stranded.list_held_back(from) };
+                page.map(|page| {
+                    Reply::Stranded(HiddenWrites::new(stranded, &mut Screen::new(&presenter, true)).screen(page))
+                })
+            }
             // A ruling shows nothing and depends on nothing, and it is after a flood that one is needed.
             Request::DeclareLost(device) => self.declare(device, false),
             Request::Revoke(device) => self.declare(device, true),

@@ -5,7 +5,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Create, Edit, Refusal, Request, Stranded, StrandedWrite};
+use floodline_api::{Create, Edit, Refusal, Stranded, StrandedWrite};
 use floodline_context::release::Wire;
 use floodline_record::{
     Action, BadWrite, Body, Draft, Original, Record, RecordId, Target, Timestamp, Update, UpdateId, add_origin,
@@ -17,7 +17,6 @@ use super::authority::is_trusted_shelter;
 use super::retries::Retries;
 use super::rewritten::stand_in_within;
 use super::values;
-use crate::erasure::Screen;
 use crate::hub::{StandIns, Waiting};
 use crate::log::{Handed, Offset, Write};
 use crate::member::{LocalView, Outbox};
@@ -46,21 +45,8 @@ fn retry_key(original: UpdateId) -> String {
     format!("stranded {original}")
 }
 
-fn is_copy_of_create(original: &StrandedWrite, create: &Create) -> bool {
+pub(super) fn is_copy_of_create(original: &StrandedWrite, create: &Create) -> bool {
     (original.kind, original.about) == (Some(create.kind), create.about) && original.again.set == create.fields
-}
-
-/// A write as a client is shown it. One that an erasure hides is still listed, by its id and its markers, so that it can
-/// be written again and archived.
-pub(crate) fn screened(screen: &mut Screen, write: &mut StrandedWrite) {
-    let whole = write.clone();
-    if !screen.admits_stranded(write) {
-        write.changes = Edit { seen: whole.changes.seen.clone(), key: whole.changes.key.clone(), ..Edit::default() };
-        let markers = whole.again.set.iter().filter(|(name, _)| original_in(name) == Some(whole.update));
-        let set = markers.map(|(name, value)| (name.clone(), value.clone())).collect();
-        write.again = Edit { set, ..write.changes.clone() };
-    }
-    write.hidden = *write != whole;
 }
 
 /// Refuses a stocktake that would give a wrong count if it were written again in `current`.
@@ -137,32 +123,15 @@ impl StrandedWrites<'_> {
         })
     }
 
-    /// If a request writes again a listed write, as a client is shown that, it is given the part that erasures hide.
-    /// Returns whether it does. The stand-in is hidden just as its original would be, so no erasure need refuse it.
-    pub fn restore_hidden_part(&self, screen: &mut Screen, request: &mut Request) -> bool {
-        let erasures = &self.membership.erasures;
-        let set = match &*request {
-            Request::Create(Create { fields: set, .. }) | Request::Edit(_, Edit { set, .. })
-                if !erasures.is_empty() =>
-            {
-                set
-            }
-            _ => return false,
-        };
-        let named: BTreeSet<_> = set.keys().filter_map(|name| original_in(name)).collect();
-        for whole in named.into_iter().filter_map(|id| self.stranded_or_held_back(id)) {
-            let mut shown = whole.clone();
-            screened(screen, &mut shown);
-            match request {
-                Request::Create(create) if is_copy_of_create(&shown, create) => create.fields = whole.again.set,
-                Request::Edit(record, edit) if self.is_copy_of(shown, *record, edit) => {
-                    (edit.set, edit.unset) = (whole.again.set, whole.again.unset);
-                }
-                _ => continue,
-            }
-            return true;
+    /// The create of a record that is stranded or waiting here, and has not been written again.
+    pub(super) fn unshown_create(&self, record: RecordId) -> Option<StrandedWrite> {
+        if self.local.own_copy(record).is_some_and(|copy| copy.origin.is_some()) {
+            return None;
         }
-        false
+        let waiting = self.waiting.load(self.local.disk, record).map(|handed| self.describe(handed.write));
+        waiting
+            .or_else(|| self.stranded_or_held_back(record))
+            .filter(|it| it.kind.is_some() && it.written_again.is_none())
     }
 
     /// A marker lets a write fall with another, so a client may set one only by sending the `again` of a write that is
@@ -284,7 +253,7 @@ impl StrandedWrites<'_> {
         self.stand_in_for(record).filter(is_record).unwrap_or(record)
     }
 
-    fn stranded_or_held_back(&self, id: UpdateId) -> Option<StrandedWrite> {
+    pub(super) fn stranded_or_held_back(&self, id: UpdateId) -> Option<StrandedWrite> {
         self.load_stranded_or_held_back(id).map(|it| self.describe_parts(it.update, it.body))
     }
 

@@ -70,7 +70,7 @@ impl<'a> Screen<'a> {
         let is_a_straggler = write.kind.is_some() && self.would_straggle(write.about, &write.changes.set);
         self.strip(write.record, &mut write.changes);
         self.strip(write.record, &mut write.again);
-        !is_a_straggler && !self.erasures.hides(&write.record.into())
+        !is_a_straggler && !self.kin.hides(&write.record.into())
     }
 
     fn reading(&mut self, id: RecordId, reading: Reading) -> Reading {
@@ -115,9 +115,8 @@ impl<'a> Screen<'a> {
             Reply::Links(links) => links
                 .pairs
                 .retain(|(one, other)| one.is_a_key() || !(self.erasures.hides(one) || self.erasures.hides(other))),
-            Reply::Stranded(stranded) => {
-                stranded.writes.iter_mut().for_each(|write| crate::client::screened(&mut self, write))
-            }
+            // `HiddenWrites` has screened these, since it knows the creates that no record has yet.
+            Reply::Stranded(_) => {}
             // An erasure must not lift a mark, which also covers the person's entries that nobody has linked.
             Reply::Marks(_) => {}
             // Staff must see whom they are deciding on.
