@@ -101,8 +101,10 @@ pub async fn account(device: &Device, name: &str) -> Outcome<Option<Account>> {
 }
 
 pub fn check_credentials(name: &str, password: &str) -> Outcome<()> {
-    if !(1..=MAX_NAME).contains(&name.chars().count()) {
+    if name.is_empty() {
         return Err(Problem::invalid(say!("problem.required", field = say!("field.staff_name"))));
+    } else if name.chars().count() > MAX_NAME {
+        return Err(Problem::invalid(say!("problem.too_long", field = say!("field.staff_name"), most = MAX_NAME)));
     }
     if typed::normal(password).chars().count() < MIN_PASSWORD {
         return Err(Problem::invalid(say!("staff.too_short", least = MIN_PASSWORD)));

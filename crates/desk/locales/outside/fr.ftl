@@ -19,6 +19,7 @@ ask = Contactez le personnel des centres d’accueil
 ask-why = Beaucoup de détails ne sont donnés qu’en personne. Ce n’est ni une bonne ni une mauvaise nouvelle.
 not-yet = Pas encore de nouvelles ici
 not-yet-why = Cela ne veut pas dire que personne ne l’a retrouvée. Essayez une autre orthographe, et cherchez de nouveau demain.
+one-word = Un nom seul ne trouve que les personnes inscrites sous ce seul nom. Ajoutez son nom de famille, et cherchez de nouveau.
 more = D’autres personnes portent un nom semblable. Ajoutez un deuxième prénom, ou contactez le personnel des centres d’accueil.
 limits = Les nouvelles de certains camps voyagent par camion, et peuvent mettre plusieurs jours. Des personnes différentes peuvent porter le même nom.
 not-a-name = Saisissez le nom d’une personne, en 120 caractères au plus.

@@ -47,6 +47,9 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let members = staff::members(&visit.device).await?;
     let strangers = visit.desk.handle.accounts().await.strangers().await?;
     let body = html! {
+        @if let Some(done) = ["saved", "role_changed", "removed", "protected"].into_iter().find(|it| *it == visit.query().get("done")) {
+            p.notice.done role="status" { (term("staff", done)) }
+        }
         p.lead { (say!("staff.lead")) }
         div.columns.even {
             @if accounts::is_unprotected(&visit.desk) && visit.token.is_some() {
@@ -183,8 +186,14 @@ pub async fn check_own_password(visit: &Visit, typed: &Typed) -> Outcome<Option<
 /// Makes a change, if the form has the asker's own password.
 pub async fn ask_for(visit: &Visit, typed: &Typed, change: Change) -> Outcome<Redirect> {
     let asker = Asker { actor: visit.actor(), verified: check_own_password(visit, typed).await? };
+    let done = match change {
+        Change::Password { .. } => "saved",
+        Change::Role(..) => "role_changed",
+        Change::Removal(_) | Change::Withdrawal(_) => "removed",
+        Change::Protection => "protected",
+    };
     accounts::change(&visit.desk, asker, change).await?;
-    Ok(Redirect::to("/staff"))
+    Ok(Redirect::to(&format!("/staff?done={done}")))
 }
 
 pub async fn add(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
