@@ -382,11 +382,9 @@ impl Replica {
         let outdated = self.gossip.on(Topic::Enrolled).filter(|it| theirs.get(&it.pin) > Some(&it.version));
         outdated.cloned().collect::<Vec<_>>().into_iter().for_each(|notice| self.send(id, Message::Notice(notice)));
         if let Some(peer) = self.links.get_mut(&id).and_then(|link| link.peer.as_mut()) {
-            if peer.role != floodline_fleet::Role::Handheld
-                && !self.membership.is_lost(peer.device)
-                && !self.is_read_only
-            {
-                crate::leaving::word_from_peers::confirm_rulings(&mut *self.cx.disk, &theirs, self.me.device);
+            if !self.is_read_only {
+                let (disk, me) = (&mut *self.cx.disk, self.me.device);
+                crate::leaving::word_from_peers::confirm_rulings(disk, &self.membership, me, peer.device, &theirs);
             }
             peer.membership_versions = Some(theirs);
             self.hub.relay.review_soon(&mut self.cx);

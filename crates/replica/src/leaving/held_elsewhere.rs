@@ -25,12 +25,12 @@ impl Leaving<'_> {
         });
         let is_cache_spare = self.is_cache_spare();
         let cached = self.cache.with_leases().filter(|_| !is_cache_spare).map(Item::Shown);
-        let Inventory { disk, gossip, .. } = self.inventory;
-        let rulings = word_from_peers::unconfirmed_rulings(disk, gossip, self.me.device).map(|topic| match topic {
-            Topic::Erasure(id, _) => Item::Erasure(id),
-            Topic::Ruling(ruling) if let Some((device, _)) = ruling.against() => Item::RulingOn(device),
-            _ => Item::Ruling,
-        });
+        let rulings =
+            word_from_peers::unconfirmed_rulings(self.inventory, self.me.device).into_iter().map(|topic| match topic {
+                Topic::Erasure(id, _) => Item::Erasure(id),
+                Topic::Ruling(ruling) if let Some((device, _)) = ruling.against() => Item::RulingOn(device),
+                _ => Item::Ruling,
+            });
         rulings.chain(copies).chain(cached).collect()
     }
 

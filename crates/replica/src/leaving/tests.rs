@@ -202,3 +202,20 @@ fn a_text_that_is_only_in_remains_counts() {
     let lacked = Objection::NotArchived([Item::Text(edit)].into_iter().collect());
     assert_eq!(shelter.leaving().permit(Some(&archived)).unwrap_err(), lacked);
 }
+
+#[test]
+fn a_ruling_that_only_a_lost_peer_has_listed_keeps_a_shelter() {
+    let mut bed = valley();
+    let ana = bed.create(3, json!({"name": "Ana Ruiz"}));
+    tour(&mut bed);
+    declare_lost(&mut bed, 3);
+    let erasure = bed.erase(3, &[ana.into()]);
+    (0..2).for_each(|_| bed.meet(TRUCK, 3));
+    assert_eq!(objections(&mut bed, 3, None), []);
+    let truck = bed.devices[TRUCK].me.device;
+    bed.ask(0, Request::DeclareLost(truck));
+    bed.meet(0, 3);
+    assert_eq!(objections(&mut bed, 3, None), [Item::Erasure(erasure)]);
+    bed.meet(0, 3);
+    assert_eq!(objections(&mut bed, 3, None), []);
+}
