@@ -6,8 +6,8 @@ use crate::again::is_marker;
 use crate::json::{MAX_DEPTH, is_storable};
 use crate::update::{MAX_FIELD_NAME_BYTES, MAX_REPLACED, check_size, is_field_name, name_in};
 use crate::{
-    Action, Body, Change, Field, GUEST, Json, MAX_FIELDS, MAX_WRITE_BYTES, Record, Target, Timestamp, Update, UpdateId,
-    Version,
+    Action, Body, Change, Field, GUEST, Json, Kind, MAX_FIELDS, MAX_WRITE_BYTES, Record, Target, Timestamp, Update,
+    UpdateId, Version,
 };
 
 /// Text up to this many characters is a short value. More is prose, and travels in the body.
@@ -102,6 +102,14 @@ impl Draft {
         if let Some((field, _)) = self.set.iter().find(|(_, value)| !is_storable(value)) {
             return Err(BadWrite::Unstorable(field.clone()));
         }
+        // The writer may have seen amounts that this copy lacks, and those would be taken off the new count again.
+        let is_ahead = |read: Version| read.updates >= current.version.updates && read != current.version;
+        let is_supply = current.origin.is_some_and(|origin| origin.kind == Kind::Supply);
+        let mut counts =
+            self.set.iter().filter(|(name, value)| value.is_i64() && (is_supply || current.has_amounts_in(name)));
+        if let Some((field, _)) = counts.next().filter(|_| current.has_create() && self.version.is_some_and(is_ahead)) {
+            return Err(BadWrite::OtherAmounts(field.clone()));
+        }
         let sets = self.set.into_iter().map(|(field, value)| (field, Action::Set(Json::new(&value))));
         let unsets = self.unset.into_iter().map(|field| (field, Action::Unset));
         let adds = self.add.into_iter().map(|(field, amount)| (field, Action::Add(amount)));
@@ -129,7 +137,11 @@ impl Draft {
             let spared = self.spared.get(*name);
             field.values.iter().map(|value| value.by).filter(move |by| spared.is_none_or(|it| !it.contains(by)))
         });
-        let unspared = BTreeSet::from_iter(unspared);
+        let is_replaced_somewhere = |by: &UpdateId| {
+            rewritten.iter().any(|(name, _)| self.spared.get(name).is_none_or(|spared| !spared.contains(by)))
+        };
+        let elsewhere = self.seen_elsewhere.iter().copied().filter(is_replaced_somewhere);
+        let unspared = BTreeSet::from_iter(unspared.chain(elsewhere));
         // A stand-in is old news, so a removal that its original had not seen may well have come after it.
         if let Some(seen) = seen.as_ref().filter(|_| actions.iter().any(|(field, _)| is_marker(field))) {
             replaces.retain(|by| seen.contains(by));

@@ -22,6 +22,7 @@ mod pending;
 mod read;
 mod retries;
 pub(crate) mod rewritten;
+mod ring;
 mod sent_for;
 mod session;
 mod shown;
@@ -31,11 +32,13 @@ mod status;
 #[cfg(test)]
 mod stocktake_tests;
 mod stranded;
+mod told;
 pub(crate) mod unread;
 mod values;
 mod view;
 mod write;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use floodline_api::{HeldBack, MAX_LINKS_ASKED, Refusal, Reply, Request, Response, Session, Stage};
@@ -65,9 +68,10 @@ use crate::encounters::overview::Sources;
 use crate::encounters::positions::Positions;
 use crate::erasure::{Clerk, Screen};
 use crate::gossip::state::Topic;
+use crate::hub::questions::sources_of;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
-use crate::member::{Cache, ReleasedSubjects, Settled, recovery};
+use crate::member::{Cache, ReleasedSubjects, Settled, Subjects, recovery};
 use crate::repair::restored_writes;
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
@@ -97,6 +101,7 @@ pub(crate) struct Clients {
     /// What came with the hub's answer that is being dealt with.
     pub held_back_at_hub: Option<HeldBack>,
     paging: Paging,
+    pub subjects: RefCell<Subjects>,
     news: news::RecentNews,
 }
 
@@ -116,6 +121,7 @@ impl Replica {
             frontier: self.local().frontier().clone(),
             written: &self.outbox.write_cursor.written,
             cache: self.has_cache().then_some(&self.cache),
+            log: Some(&*self.log).filter(|log| !self.has_cache() || log.meets(&self.cache.cut.frontier)),
             run: (!self.is_read_only).then_some(self.writer),
             now: self.cx.now,
         };
@@ -360,8 +366,10 @@ impl Replica {
             Request::Overview => {
                 let news =
                     news::News::new(&self.membership, self.cx.wall, &view::heard(&self.log, &self.cache)).by_camp();
+                let around = crate::encounters::surroundings!(self);
+                let own = self.encounters.look_at_camp(&self.cx, &self.links, around);
                 let Self { membership, districts, gossip, log, .. } = &*self;
-                let sources = Sources { membership, districts, gossip, log, news, wall: self.cx.wall };
+                let sources = Sources { membership, districts, gossip, log, news, own, wall: self.cx.wall };
                 Ok(Reply::Overview(self.encounters.overview(self.cx.now, &sources)))
             }
             Request::Locate(locate) => {
@@ -405,8 +413,10 @@ impl Replica {
             Request::Changes(follow) => self.changes(&follow).map(Reply::Changes),
             Request::List(list) => self.list(&list, answer).map(Reply::Listing),
             Request::Links(entries) => {
-                if let Answer::Links(_, sources) = &answer {
-                    self.recorder().note_updates(Some(sources.iter().copied()));
+                if let Answer::Links(links, sources) = &answer {
+                    // A shelter has answered itself.
+                    let own = (!self.has_cache()).then(|| sources_of(&*self.cx.disk, &self.log, links));
+                    self.recorder().note_updates(Some(sources.iter().copied().chain(own.into_iter().flatten())));
                 }
                 let mut links = self.local().links(&entries, answer);
                 links.cut_short |= self.withholding().is_rolled_back();
@@ -423,7 +433,10 @@ impl Replica {
                 }
                 self.stage(update).map(Reply::Stage)
             }
-            Request::Release(record) => self.release(record, &answer),
+            Request::Release(record) => {
+                self.clients.subjects.borrow_mut().review(self.local());
+                self.release(record, &answer).inspect(|_| self.release_due())
+            }
             Request::CarryOn => self.carry_on(),
             Request::Unscreened(_) => Err(Refusal::Invalid("only a plain request can be unscreened".into())),
             Request::Erasure(ruling) => {
@@ -475,6 +488,7 @@ impl Replica {
         }
     }
 
+    /// `Subjects::review` must have been called since the cache last gained a record.
     pub(crate) fn release(&mut self, record: RecordId, answer: &Answer) -> Result<Reply, Refusal> {
         if self.local().may_have_forgotten_writes_to(record) && !matches!(answer, Answer::Custodied) {
             return Err(Refusal::NotCustodied);
@@ -491,8 +505,7 @@ impl Replica {
             self.releases.add(&mut *self.cx.disk, record, last_write.id);
             return Ok(Reply::Done);
         }
-        let is_about_it = |id| self.local().own_copy(id).is_some_and(|copy| copy.subject() == Some(record));
-        if self.cache.records().any(is_about_it) {
+        if self.clients.subjects.borrow().has(self.local(), record) {
             // Its summary must stay visible for as long as that record is.
             Cache::drop_bodies(&mut *self.cx.disk, record);
             ReleasedSubjects::add(&mut *self.cx.disk, record);
@@ -505,23 +518,18 @@ impl Replica {
             if self.cache.give_up(&mut self.cx, record) {
                 self.cache.return_overdue_leases(self.budget(), &mut self.cx, self.room, &mut self.links);
             }
-            if let Some(subject) = subject.filter(|&subject| self.cache.owns(subject))
-                && (ReleasedSubjects::remove(&mut *self.cx.disk, subject)
-                    || (self.cache.keeps(subject) && !self.local().may_have_written_to(subject)))
-                && let Err(refusal) = self.release(subject, &Answer::Custodied)
-            {
-                tracing::warn!(%subject, "a record that was released is still kept: {refusal}");
+            if let Some(subject) = subject.filter(|&subject| self.cache.owns(subject)) {
+                self.releases.note_freed(&mut *self.cx.disk, subject);
             }
-        } else if self.local().own_copy(record).is_none() && !self.has_known(record) {
+        } else if self.local().own_copy(record).is_none()
+            // Releasing a record a second time is no mistake.
+            && !self.outbox.write_cursor.written.has(record)
+            && !self.history.may_have_shown(&*self.cx.disk, record)
+        {
             return Err(Refusal::Invalid(format!("this device keeps no record {record}: check the id")));
         }
         self.recovery.note_released(&mut self.cx, record);
         Ok(Reply::Done)
-    }
-
-    /// Whether this device made or has shown the record, so that releasing it a second time is no mistake.
-    fn has_known(&self, record: RecordId) -> bool {
-        self.outbox.write_cursor.written.has(record) || self.history.may_have_shown(&*self.cx.disk, record)
     }
 
     /// What a client saw before the device lost its disk, the device has shown too, and its next write depends on.

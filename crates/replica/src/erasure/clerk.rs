@@ -14,7 +14,6 @@ use floodline_record::{Record, RecordId, Slot};
 use super::kin::Kin;
 use crate::client::Presenter;
 use crate::index::Mentions;
-use crate::storage::rows::fingerprint;
 
 /// An order keeps at most so many names' prints or import keys for each entry, and no longer ones.
 const MAX_TRACES: (usize, usize) = (8, 64);
@@ -79,6 +78,21 @@ impl Clerk<'_> {
         Ok(traced)
     }
 
+    /// Refuses an order that would destroy anything of somebody whom it does not name, or of two people.
+    fn check_reach<T>(&self, kin: &mut Kin, entries: &BTreeMap<EntryId, T>) -> Result<(), String> {
+        if let Some([one, other]) = kin.two_people_among(entries) {
+            return Err(format!("staff have ruled that {one} and {other} are different people"));
+        }
+        // Every release takes the marks of a guest `B/12` for those of a guest `B`.
+        for entry in entries.keys() {
+            let mut overlapping = kin.guests_under(entry).into_iter();
+            if let Some(other) = overlapping.find(|it| !entries.contains_key(it) && !self.is_destroyed(it)) {
+                return Err(format!("the id of {other} begins with that of {entry}, so their notes would go too"));
+            }
+        }
+        Ok(())
+    }
+
     fn is_destroyed(&self, entry: &EntryId) -> bool {
         self.0.membership.erasures.condemned.get().takes(entry)
     }
@@ -122,13 +136,7 @@ impl Clerk<'_> {
                 ));
             }
         }
-        match kin.two_people_among(&order.entries) {
-            Some([one, other]) => invalid(format!(
-                "staff have ruled that {one} and {other} are different people, and it would destroy both: undo it, and \
-                 order a new one"
-            )),
-            None => Ok(()),
-        }
+        self.check_reach(kin, &order.entries).or_else(|why| invalid(format!("{why}: undo it, and order a new one")))
     }
 
     /// Returns the erasure that the ruling is about, and the step to announce unless that has been taken already.
@@ -157,12 +165,8 @@ impl Clerk<'_> {
                 if let Some((id, _)) = self.0.membership.erasures.iter().find(|(_, case)| is_the_same(case)) {
                     return Ok((id, None));
                 }
-                if let Some([one, other]) = kin.two_people_among(&entries) {
-                    return invalid(format!(
-                        "staff have ruled that {one} and {other} are different people, so nothing was erased: look at \
-                         the person's entries again, and erase one person at a time"
-                    ));
-                }
+                self.check_reach(kin, &entries)
+                    .or_else(|why| invalid(format!("{why}: nothing was erased, so look at the entries again")))?;
                 (Step::Ordered, Dossier::of_order(secret, Order { act: self.act(erase.staff)?, nonce, entries }))
             }
             ErasureRuling::Undo(id, undo) => match self.case(id)?.state() {
@@ -234,18 +238,13 @@ impl Clerk<'_> {
         floodline_api::Erasures { erasures }
     }
 
-    /// An erasure changes what records show, and has no position in the log. So a cursor of the feed keeps a print of the
-    /// erasures. If that is out of date, this renews it, and gives each record that any erasure bears on.
-    pub fn changed_since(&self, print: &mut Option<[u8; 8]>) -> BTreeSet<RecordId> {
-        let erasures = &self.0.membership.erasures;
-        let standing = Vec::from_iter(erasures.iter().map(|(id, case)| (id, case.state() == ErasureState::Undone)));
-        let now = (!erasures.is_empty()).then(|| fingerprint(&standing));
-        if std::mem::replace(print, now) == now {
-            return BTreeSet::new();
-        }
-        let orders = erasures.iter().map(|(_, case)| &case.dossier().order);
-        let mut kin = Kin::new(&self.0);
-        let records = orders.flat_map(|order| kin.ever_tied_to(order)).map(|entry| entry.record);
+    /// The records here whose views an order may change, whether it stands or has been undone.
+    pub fn records_tied_to(&self, order: &Order) -> BTreeSet<RecordId> {
+        let records = Kin::new(&self.0).ever_tied_to(order).into_iter().map(|entry| entry.record);
         records.filter(|&id| self.record(id).is_some()).collect()
+    }
+
+    pub fn hides_record(&self, id: RecordId) -> bool {
+        Kin::new(&self.0).hides(&id.into())
     }
 }

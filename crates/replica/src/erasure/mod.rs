@@ -9,6 +9,7 @@ mod disk;
 mod kin;
 #[cfg(test)]
 mod kin_tests;
+mod owners;
 mod screen;
 mod sweep;
 #[cfg(test)]
@@ -19,6 +20,7 @@ mod witness_tests;
 
 pub(crate) use self::clerk::Clerk;
 pub(crate) use self::disk::ErasingDisk;
+pub(crate) use self::owners::check_one_owner;
 pub(crate) use self::screen::Screen;
 pub(crate) use self::sweep::{Holders, Sweep};
 pub(crate) use self::witness::{Knowledge, Witness};

@@ -58,7 +58,7 @@ pub(super) enum Subscription {
 #[derive(Default)]
 pub(super) struct Feed {
     /// What the cache has, once it has every refresh sent so far.
-    vector: VersionVector,
+    pub vector: VersionVector,
     heads: HighWaterMarks,
     /// How many edits the hub had noted when its log last had no more than that.
     edits_noted: Option<u64>,
@@ -288,7 +288,9 @@ impl Replica {
             return Err(Fault::Overloaded);
         }
         let Subscription::None = self.hub.subscription(id)? else { return Err(Fault::OutOfTurn) };
-        self.send(id, ToMember::Subscribed(crate::storage::rows::fingerprint(&subscribe)));
+        let fingerprint = crate::storage::rows::fingerprint(&subscribe);
+        self.hub.members.entry(id).and_modify(|member| member.subscribed_with = fingerprint);
+        self.send(id, ToMember::Subscribed(fingerprint));
         if self.hub.replays.defer(&mut self.cx, &self.log, id, &subscribe) {
             self.hub.parked.insert(id, self.cx.now);
             *self.hub.subscription(id)? = Subscription::Parked(subscribe);
@@ -379,6 +381,8 @@ impl Replica {
                 feed.owed.extend(feed.gathered.drain(..).map(|update| update.record()));
             }
             feed.lent = lent.into_iter().map(|record| (record, 0)).collect();
+            let missed = crate::storage::migrations::records_missed_by_caches(&*self.cx.disk).into_iter();
+            feed.owed.extend(missed.filter(|record| all.contains(record) || feed.lent.contains_key(record)));
             self.hub.watchers.extend(all.iter().chain(feed.lent.keys()).map(|&record| (record, id)));
             self.hub.parked.remove(&id);
             let edits = &self.hub.recent_edits;
@@ -554,6 +558,7 @@ impl Replica {
             }
         }
         copies.extend(self.hub.remake_for(&*self.cx.disk, &self.log, id, &lacking));
+        copies.values_mut().for_each(|copy| self.log.vouch_for_editors(copy));
         self.hub.watchers.extend(copies.keys().map(|&record| (record, id)));
         let Some(member) = self.hub.members.get_mut(&id) else { return };
         let Subscription::Live(feed) = &mut member.subscription else { return };

@@ -182,11 +182,23 @@ impl Links {
         }
     }
 
+    /// What has been sent on a link, and has yet to leave the device.
+    pub(crate) fn queued_bytes(&self, id: LinkId) -> usize {
+        self.open.get(&id).map_or(0, |link| link.channel.queued())
+    }
+
     /// While it has no hub, nothing is sent. `attach` tells the next one all that it needs.
     pub(crate) fn tell_hub(&mut self, cx: &mut Context, message: ToHub) {
         if let Some(hub) = self.upstream {
             self.send(cx, hub, message);
         }
+    }
+}
+
+impl Links {
+    /// No log can take what a hub places after a write with a repeated note. So its members leave it, and elect another.
+    fn unless_hub_is_stranded(&self, id: LinkId, fault: Fault) -> Result<Fault, Fault> {
+        if fault == Fault::RepeatedNote && self.upstream == Some(id) { Err(fault) } else { Ok(fault) }
     }
 }
 
@@ -327,7 +339,8 @@ impl Replica {
     pub(crate) fn read_inbox(&mut self, inbox: &mut Inbox) -> Result<bool, Fault> {
         let (id, others) = (inbox.link, self.inboxes.len());
         self.rounds.stir(self.cx.now, id);
-        self.verify_some(id).or_else(|fault| self.exchanges.skip_item(id, fault))?;
+        self.verify_some(id)
+            .or_else(|fault| self.exchanges.skip_item(id, self.links.unless_hub_is_stranded(id, fault)?))?;
         while !self.exchanges.is_verifying(id) && self.inboxes.len() == others {
             match inbox.events.next().filter(|_| self.links.contains_key(&id)) {
                 None => return Ok(false),
@@ -335,7 +348,14 @@ impl Replica {
                 Some(Event::Message(bytes, charge)) => {
                     let message = Message::read(&bytes).ok_or(Fault::Garbled)?;
                     self.charge(id, &message, charge as u64);
-                    self.dispatch(id, message)?;
+                    match self.dispatch(id, message) {
+                        // The sender is honest, and would send the same write again on its next link.
+                        Err(fault @ Fault::RepeatedNote) => {
+                            self.links.unless_hub_is_stranded(id, fault)?;
+                            tracing::warn!(link = id.0, "skipped a message: {fault}");
+                        }
+                        outcome => outcome?,
+                    }
                 }
             }
         }
@@ -369,7 +389,9 @@ impl Replica {
             Message::Tunnel(_) if is_handover => Err(Fault::OutOfTurn),
             // The dialler of a thin link opens its exchange before it hears that this disk takes no writes.
             Message::Exchange(_) if is_handover && self.links.class(id).is_some() => Ok(()),
-            Message::Exchange(message) => self.trade(id, message).or_else(|fault| self.exchanges.skip_item(id, fault)),
+            Message::Exchange(message) => self
+                .trade(id, message)
+                .or_else(|fault| self.exchanges.skip_item(id, self.links.unless_hub_is_stranded(id, fault)?)),
             Message::Copying(message) => self.take_copying(id, message),
             Message::ToHub(message) => self.serve(id, message),
             Message::ToMember(message) if self.links.upstream == Some(id) => self.heed(message),

@@ -57,6 +57,7 @@ impl Cache {
             copies.extend(copy.map(|copy| (id, copy)));
         }
         refresh.updates.retain(|update| copies.get_mut(&update.record()).map(|copy| copy.apply(update)).is_none());
+        refresh.derived.extend(copies.keys());
         refresh.copies.extend(copies);
     }
 
@@ -108,6 +109,7 @@ impl Replica {
         if !self.has_cache() || !refresh.updates.iter().all(is_well_formed) {
             return Err(Fault::Garbled);
         }
+        self.outbox.complete_heads(&*self.cx.disk, &mut refresh.heads);
         let goes_back = refresh.afresh && self.loss.is_accepted();
         let parting = goes_back.then(|| self.prepare_to_part(&refresh)).flatten();
         // It may have shown more of its cache meanwhile than the hub has.
@@ -265,7 +267,7 @@ impl Replica {
 
     /// Takes out of a refresh what the cache does not need, and says whether there is room for the rest.
     fn can_take(&mut self, refresh: &mut Refresh) -> bool {
-        refresh.updates.retain(|update| self.cache.pinning(update.record()).is_some());
+        self.cache.drop_unwatched(refresh);
         if !self.fits(Use::Refresh, self.cache.room_needed(&*self.cx.disk, refresh)) {
             self.cache.condense(&*self.cx.disk, refresh);
         }
