@@ -6,6 +6,7 @@
 #[macro_use]
 mod words;
 
+mod accounts;
 mod address;
 mod age;
 mod appearance;
@@ -34,7 +35,6 @@ mod plans;
 mod presence;
 mod privacy;
 mod problem;
-mod protection;
 mod public_search;
 mod ration;
 mod releases;
