@@ -22,6 +22,7 @@ use crate::on_screen::OnScreen;
 use crate::problem::{Outcome, Problem};
 use crate::rows::Rows;
 use crate::seen::Seen;
+use crate::targets::Target;
 
 /// Small enough that reading a page does not hold up the device's other work.
 const LIST_PAGE: u32 = 250;
@@ -92,6 +93,7 @@ pub struct Device {
     pub keyless: Arc<Keyless>,
     /// The member of staff whom the history of a person names for these writes.
     pub author: Option<String>,
+    is_screened: bool,
 }
 
 macro_rules! ask {
@@ -107,12 +109,18 @@ macro_rules! ask {
 impl Device {
     pub(crate) fn new(handle: Handle) -> Self {
         let (session, known_marks, marked_names, keyless) = Default::default();
-        Self { handle, session, known_marks, marked_names, keyless, author: None }
+        Self { handle, session, known_marks, marked_names, keyless, author: None, is_screened: true }
     }
 
     /// The same device, for somebody who has been shown nothing yet.
     pub(crate) fn new_session(&self) -> Self {
         Self { session: Arc::default(), author: None, ..self.clone() }
+    }
+
+    /// The same visitor's device, whose reads, lists and links keep what erasures hide. Ask `RecordView::has_erased` before
+    /// showing anything from it.
+    pub(crate) fn unscreened(&self) -> Self {
+        Self { is_screened: false, ..self.clone() }
     }
 
     pub fn session(&self) -> MutexGuard<'_, Option<Session>> {
@@ -121,6 +129,12 @@ impl Device {
 
     async fn request(&self, request: Request) -> Outcome<Result<Reply, Refusal>> {
         let session = self.session().clone();
+        let request = match request {
+            Request::Read(_) | Request::List(_) | Request::Links(_) if !self.is_screened => {
+                Request::Unscreened(Box::new(request))
+            }
+            request => request,
+        };
         let response = self.handle.request(request, session).await?;
         if response.result.is_ok() {
             *self.session() = Some(response.session);
@@ -166,12 +180,12 @@ impl Device {
     /// Replaces only the values in `seen`, so that nothing is overwritten unseen.
     pub async fn edit(
         &self,
-        record: RecordId,
+        target: impl Into<Target>,
         mut edit: Edit,
         seen: impl Into<OnScreen>,
         key: String,
     ) -> Outcome<Written> {
-        let OnScreen { updates: seen, unread } = seen.into();
+        let (record, OnScreen { updates: seen, unread }) = (target.into().check(self).await?, seen.into());
         let note =
             self.author.as_ref().and_then(|staff| history::note_of(record, &edit, !seen.is_empty(), staff, &key));
         edit.set.extend(note);
@@ -198,9 +212,8 @@ impl Device {
     /// As `read`, for an entry's record, but it fails if the entry has been erased.
     pub async fn read_unless_erased(&self, entry: &EntryId) -> Outcome<Option<RecordView>> {
         let reading: Outcome<Reading> = ask!(self, Request::Read(entry.record), Reading);
-        let is_erased_guest = |view: &RecordView| entry.guest_field().is_some_and(|it| view.erased.contains_key(&it));
         match reading? {
-            reading if reading == Reading::Erased || reading.view().is_some_and(is_erased_guest) => {
+            reading if reading == Reading::Erased || reading.view().is_some_and(|view| view.has_erased(entry)) => {
                 Err(Refusal::Erased.into())
             }
             reading => Ok(reading.view().cloned()),
@@ -346,17 +359,23 @@ impl Device {
 
     /// The entries that "do not disclose" may cover, or why this device may lack some.
     pub async fn marks(&self) -> Outcome<Result<MarkLists, Doubt>> {
+        let (lists, doubt) = self.known_marks().await?;
+        Ok(doubt.map_or(Ok(lists), Err))
+    }
+
+    /// The marks that this device knows of, and why it may lack others. With no hub, they are those that one last gave.
+    pub async fn known_marks(&self) -> Outcome<(MarkLists, Option<Doubt>)> {
         let kept = || self.known_marks.lock().unwrap_or_else(PoisonError::into_inner);
         let known = kept().clone();
         let marks: Outcome<Marks> = ask!(self, Request::Marks { known: known.as_ref().map(|known| known.0) }, Marks);
         let Marks { version, entries, own, held_back, doubt } = marks?;
-        Ok(match (doubt, entries.map(Arc::new).or(known.map(|known| known.1))) {
-            (None, Some(entries)) => {
-                *kept() = Some((version, entries.clone()));
-                Ok(MarkLists { entries, own, held_back })
-            }
-            (doubt, _) => Err(doubt.unwrap_or(Doubt::NoAnswer)),
-        })
+        let entries = entries.filter(|entries| doubt.is_none() || !entries.is_empty());
+        let entries = entries.map(Arc::new).or(known.map(|known| known.1));
+        if let (None, Some(entries)) = (doubt, &entries) {
+            *kept() = Some((version, entries.clone()));
+        }
+        let doubt = doubt.or(entries.is_none().then_some(Doubt::NoAnswer));
+        Ok((MarkLists { entries: entries.unwrap_or_default(), own, held_back }, doubt))
     }
 
     pub async fn accept_marks(&self) -> Outcome<()> {

@@ -91,7 +91,7 @@ pub struct Record {
     /// The earliest timestamp. One from before the create shows that some writer's clock was wrong.
     pub earliest: Timestamp,
     /// Of the updates that left no value with their id on it, such as amounts, each writer's last.
-    /// Nothing once there have been too many writers.
+    /// Nothing once there have been too many writers. A log may then give a copy the `editors` here, if they imply the rest.
     pub valueless: Option<Vec<UpdateId>>,
     /// The last edit of each of a device's latest writers, which says which edits are in it. Nothing once there have
     /// been too many devices.
@@ -105,7 +105,7 @@ fn note_last(list: &mut Option<Vec<UpdateId>>, id: UpdateId, most: usize) {
     let Some(lasts) = list else { return };
     match lasts.binary_search_by_key(&id.writer, |last| last.writer) {
         Ok(at) => lasts[at] = lasts[at].max(id),
-        Err(_) if lasts.len() == most => *list = None,
+        Err(_) if lasts.len() >= most => *list = None,
         Err(at) => lasts.insert(at, id),
     }
 }
@@ -308,6 +308,12 @@ impl Record {
         if self.version.updates == 0 { Some(&[]) } else { self.editors.as_deref() }
     }
 
+    /// Each writer's last edit, unless some may have been dropped. A device's writers with higher numbers usually follow
+    /// those, but a device that has lost its disk goes on from a lower number, so nothing here is known to imply them.
+    pub fn every_last_edit(&self) -> Option<&[UpdateId]> {
+        self.last_edits().filter(|_| self.horizons().next().is_none())
+    }
+
     /// For each device with many writers, the edit below whose number it can no longer tell which edits it has.
     pub fn horizons(&self) -> impl Iterator<Item = UpdateId> + '_ {
         let devices = self.last_edits().unwrap_or_default().chunk_by(|a, b| a.writer.device == b.writer.device);
@@ -334,8 +340,13 @@ impl Record {
 
     /// The updates that, with the create, imply all the others in it. Nothing if it cannot name them all.
     pub fn newest(&self) -> Option<impl Iterator<Item = UpdateId>> {
-        let valueless =
-            self.valueless.as_deref().filter(|_| !self.may_have_superseded()).or_else(|| self.last_edits())?;
+        self.newest_given(false)
+    }
+
+    /// The same, for a caller that may know that the record's editors imply those that it has dropped.
+    pub fn newest_given(&self, editors_suffice: bool) -> Option<impl Iterator<Item = UpdateId>> {
+        let editors = || if editors_suffice { self.last_edits() } else { self.every_last_edit() };
+        let valueless = self.valueless.as_deref().filter(|_| !self.may_have_superseded()).or_else(editors)?;
         Some(
             self.fields.values().flat_map(|field| &field.values).map(|value| value.by).chain(valueless.iter().copied()),
         )

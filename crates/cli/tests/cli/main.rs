@@ -1,6 +1,7 @@
 //! The `floodline` program, run as a person would run it.
 
 mod access_log;
+mod accounts;
 mod alarms;
 mod backups;
 mod bad_input;
@@ -20,6 +21,7 @@ mod locks;
 mod mixed_folders;
 #[path = "../../../lab/tests/desk/namespaces.rs"]
 mod namespaces;
+mod outlets;
 mod paired_browsers;
 mod photos;
 #[path = "../../../lab/tests/desk/ports.rs"]

@@ -52,7 +52,7 @@ fn routed_in(path: &Path, prefix: &str) -> BTreeSet<String> {
     routes
 }
 
-fn every_route() -> BTreeSet<String> {
+pub fn every_route() -> BTreeSet<String> {
     let sources = [
         ("desk/src", ""),
         ("node/src/http/routes.rs", "/v1"),
@@ -68,7 +68,7 @@ fn is_for_tokens_only(route: &str) -> bool {
     [" /v1/", " /metrics", " /public/"].iter().any(|start| route.contains(start))
 }
 
-fn may(role: &str, route: &str) -> bool {
+pub fn may(role: &str, route: &str) -> bool {
     let is_in = |list: &str| list.split(", ").any(|it| it == route);
     match role {
         "public" => is_in(PUBLIC),
@@ -89,6 +89,12 @@ pub struct Staff {
 }
 
 impl Staff {
+    /// A program with this token, or with none the public.
+    pub fn with_token(site: &Site, token: Option<&str>) -> Self {
+        let headers = token.map(|token| format!("\r\nAuthorization: Bearer {token}")).unwrap_or_default();
+        Self { api: site.addresses("desk").api.unwrap(), headers }
+    }
+
     pub fn ask(&self, route: &str, form: &str) -> String {
         browse(self.api, route, &self.headers, form)
     }
@@ -250,7 +256,7 @@ fn a_role_changes_at_once_and_the_last_administrator_stays() {
     assert!(volunteer.is_admitted_to("GET /waiting") && !volunteer.is_admitted_to("GET /staff"));
 
     // A new password leaves the role as it is, whoever sets it.
-    admin.send("/staff", "name=volunteer&password=high+ground&role_if_new=admin");
+    admin.send("/staff", "name=volunteer&password=high+ground&existing=yes");
     site.with_password("desk", "staff volunteer", PASSWORD).unwrap();
     site.sign_in("desk", "volunteer").send("/password", "password=high+ground&name=admin&role=admin");
     let volunteer = site.sign_in("desk", "volunteer");
@@ -261,7 +267,8 @@ fn a_role_changes_at_once_and_the_last_administrator_stays() {
     );
 
     site.with_password("desk", "staff noor", PASSWORD).unwrap();
-    assert!(site.sign_in("desk", "noor").is_admitted_to("GET /staff"));
+    let noor = site.sign_in("desk", "noor");
+    assert!(noor.is_admitted_to("GET /sighting") && !noor.is_admitted_to("GET /waiting"));
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub(crate) use self::download::{Exports, export};
 pub(crate) use self::entry_dates::EntryDates;
 pub(crate) use self::sheets::date_of_row;
 pub(crate) use self::sheets::held::settle as settle_held_rows;
-pub(crate) use self::sheets::{IMPORTED, Keyless, Options, Twins};
+pub(crate) use self::sheets::{IMPORTED, Keyless, Options, TwinGuest, Twins};
 pub use self::sheets::{Layout, UnclearCell, status_called};
 pub(crate) use self::understanding::{is_around_the_rows, is_understood_as_stored};
 use crate::device::Device;
@@ -156,6 +156,16 @@ impl Import {
 
     fn remark(&self, line: u64, reason: String) {
         remark(&self.latest, line, reason);
+    }
+
+    /// Whether the report has room for what is said of a row.
+    fn would_list(&self, is_bad: bool, has_a_remark: bool) -> bool {
+        let progress = self.progress();
+        if is_bad {
+            progress.bad_rows.len() < MAX_BAD_ROWS
+        } else {
+            has_a_remark && progress.remarks.len() < MAX_BAD_ROWS
+        }
     }
 
     fn list_addition(&self, line: u64, reason: String) {
