@@ -153,3 +153,18 @@ fn districts(overview: &Overview) -> Table {
         rows: overview.districts.iter().map(row).collect(),
     }
 }
+
+#[cfg(test)]
+mod silence_tests {
+    use super::*;
+
+    #[test]
+    fn hubs_are_listed_as_silent_though_most_of_them_are() {
+        let camp = |days: u64| CampOverview {
+            report: Some(HubReport { age_s: days * 24 * 3600, ..HubReport::default() }),
+            ..CampOverview::default()
+        };
+        let overview = Overview { camps: [0, 10, 18].map(camp).into(), ..Overview::default() };
+        assert_eq!(silent(&overview).rows.len(), 2);
+    }
+}

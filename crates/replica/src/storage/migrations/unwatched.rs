@@ -1,19 +1,27 @@
 //! Mends the copies that release 0.3.0 kept as exact after it had told the hub to stop watching them.
 //!
 //! Nothing on the disk says which those are. Each was once a lease, so the cache asks its hub for a new copy of every record
-//! that it keeps for good, but for those that the device created and nobody has edited.
+//! that it keeps for good, but for those that the device created and nobody has edited, and of any that it
+//! has released.
 
 use floodline_disk::Disk;
 use floodline_fleet::Claims;
-use floodline_record::RecordId;
+use floodline_record::{RecordId, UpdateId};
 
-use crate::member::Cache;
+use crate::member::{Cache, Pinning};
 
 pub(super) fn await_copies_of_former_leases(disk: &mut dyn Disk, me: &Claims) {
     let cache = Cache::open(disk, me.device);
-    let is_edited = |id| cache.get(disk, id).is_some_and(|record| record.version.updates > 1);
-    let may_be_stale = |&id: &RecordId| cache.keeps(id) && (id.writer.device != me.device || is_edited(id));
-    super::remerge::await_copies_of(cache.records().filter(may_be_stale).collect(), disk);
+    let may_be_stale = |&id: &RecordId| {
+        let Some(record) = cache.get(disk, id) else { return false };
+        let is_own = |update: &UpdateId| update.writer.device == me.device;
+        match cache.pinning(id) {
+            // Only a record that the device has written to can have been released.
+            Some(Pinning::Lent) => record.last_edits().is_none_or(|edits| edits.iter().any(is_own)),
+            _ => cache.keeps(id) && (!is_own(&id) || record.version.updates > 1),
+        }
+    };
+    super::remerge::await_copies_of(cache.with_leases().filter(may_be_stale).collect(), disk);
 }
 
 #[cfg(test)]
