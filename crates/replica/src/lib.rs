@@ -258,7 +258,7 @@ impl Replica {
         now: Now,
     ) -> Result<Self, DiskError> {
         let (me, mut rng) = (enrolment.certificate.claims.clone(), ChaCha20Rng::from_seed(seed));
-        storage::migrations::run_and_commit(&mut *disk, &me)?;
+        storage::migrations::run_and_commit(&mut *disk, &enrolment)?;
         let (_, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
         let started = running_time(&*disk);
         let mut membership = Membership::new(&enrolment, options.checks.clone());
@@ -352,7 +352,7 @@ impl Replica {
             partials: Partials::default(),
             memory_relay: MemoryRelay::default(),
             unbundled: Unbundled::default(),
-            batch: Batch::default(),
+            batch: Batch::open(&*disk, &log),
             hints: Default::default(),
             rounds: Default::default(),
             starved_contacts: 0,
@@ -429,6 +429,7 @@ impl Replica {
         self.mark_old_stand_ins();
         self.trim_parity(0);
         self.outbox.clear_soon(&mut self.cx);
+        self.releases.go_on_soon(&mut self.cx);
         self.review_orphans();
         self.districts.review_scoping_soon(&mut self.cx);
         self.announce_self();
@@ -627,8 +628,9 @@ impl Replica {
                 break;
             }
         }
-        let Self { cx, log, body_store, outbox, cache, orphans, .. } = self;
-        self.sweep.advance(erasure::Holders { cx, log, body_store, outbox, cache, orphans });
+        let Self { cx, log, body_store, outbox, cache, orphans, answers, gossip, me, .. } = self;
+        let holders = erasure::Holders { cx, log, body_store, outbox, cache, orphans, answers, gossip, role: me.role };
+        self.sweep.advance(holders);
         self.cx.disk.commit()?;
         self.placed_from_waiting = 0;
         let sendable = self.links.take_sendable();
@@ -849,6 +851,10 @@ impl Replica {
         self.districts.review_scoping_soon(&mut self.cx);
         self.review_floor();
         self.witness.look_again();
+        if !self.membership.erasures.condemned.get().is_empty() {
+            // A text that the sweep left in transit may have been delivered since.
+            self.answers.drop_untraceable(&mut *self.cx.disk, &self.log, &self.gossip, self.me.role);
+        }
         if self.lost_spans.review(&mut self.cx, &self.membership, &self.gossip, &self.log, self.duty, &self.hub) {
             self.retry_parked(true);
         }

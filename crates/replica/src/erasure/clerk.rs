@@ -11,13 +11,14 @@ use floodline_fleet::{Role, SecretKey, Signature};
 use floodline_membership::erasures::{Act, Case, Dossier, Order, Step};
 use floodline_record::{Record, RecordId, Slot};
 
-use super::Screen;
+use super::kin::Kin;
 use crate::client::Presenter;
 use crate::index::Mentions;
-use crate::storage::rows::fingerprint;
 
 /// An order keeps at most so many names' prints or import keys for each entry, and no longer ones.
 const MAX_TRACES: (usize, usize) = (8, 64);
+/// The same for the keys by which copies of a guest are known.
+const MAX_COPY_KEYS: usize = 16;
 
 pub(crate) struct Clerk<'a>(pub Presenter<'a>);
 
@@ -66,6 +67,32 @@ impl Clerk<'_> {
         Ok(traces.into_iter().filter(|trace| trace.len() <= MAX_TRACES.1).take(MAX_TRACES.0).collect())
     }
 
+    /// An order's entries, each with all that tells an import or a copy of it.
+    fn traced(&self, kin: &mut Kin, entries: Vec<EntryId>) -> Result<BTreeMap<EntryId, BTreeSet<String>>, Refusal> {
+        let mut traced = BTreeMap::new();
+        for entry in entries {
+            let mut traces = self.traces(&entry)?;
+            traces.extend(kin.copy_keys(&entry).into_iter().take(MAX_COPY_KEYS));
+            traced.insert(entry, traces);
+        }
+        Ok(traced)
+    }
+
+    /// Refuses an order that would destroy anything of somebody whom it does not name, or of two people.
+    fn check_reach<T>(&self, kin: &mut Kin, entries: &BTreeMap<EntryId, T>) -> Result<(), String> {
+        if let Some([one, other]) = kin.two_people_among(entries) {
+            return Err(format!("staff have ruled that {one} and {other} are different people"));
+        }
+        // Every release takes the marks of a guest `B/12` for those of a guest `B`.
+        for entry in entries.keys() {
+            let mut overlapping = kin.guests_under(entry).into_iter();
+            if let Some(other) = overlapping.find(|it| !entries.contains_key(it) && !self.is_destroyed(it)) {
+                return Err(format!("the id of {other} begins with that of {entry}, so their notes would go too"));
+            }
+        }
+        Ok(())
+    }
+
     fn is_destroyed(&self, entry: &EntryId) -> bool {
         self.0.membership.erasures.condemned.get().takes(entry)
     }
@@ -82,8 +109,9 @@ impl Clerk<'_> {
         self.0.membership.erasures.get(id).ok_or_else(unknown)
     }
 
-    /// Whoever confirms an order must be able to see all that it would destroy or keep out.
-    fn check_confirmable(&self, case: &Case, is_by_the_fleet: bool) -> Result<(), Refusal> {
+    /// Whoever confirms an order must be able to see all that it would destroy or keep out, and no verdict that has
+    /// reached them may contradict it.
+    fn check_confirmable(&self, kin: &mut Kin, case: &Case, is_by_the_fleet: bool) -> Result<(), Refusal> {
         let (membership, order) = (self.0.membership, &case.dossier().order);
         let is_of_this_camp = membership
             .get(order.act.by)
@@ -108,7 +136,7 @@ impl Clerk<'_> {
                 ));
             }
         }
-        Ok(())
+        self.check_reach(kin, &order.entries).or_else(|why| invalid(format!("{why}: undo it, and order a new one")))
     }
 
     /// Returns the erasure that the ruling is about, and the step to announce unless that has been taken already.
@@ -121,14 +149,13 @@ impl Clerk<'_> {
         if !self.is_at_a_shelter() {
             return Err(Refusal::NotAShelter);
         }
-        let me = self.0.local.me.device;
+        let (me, kin) = (self.0.local.me.device, &mut Kin::new(&self.0));
         let (step, dossier) = match ruling {
             ErasureRuling::Order(erase) => {
                 if !(1..=MAX_ERASED_ENTRIES).contains(&erase.entries.len()) {
                     return invalid(format!("an erasure names from 1 to {MAX_ERASED_ENTRIES} entries"));
                 }
-                let traced = erase.entries.into_iter().map(|entry| Ok((entry.clone(), self.traces(&entry)?)));
-                let entries = traced.collect::<Result<BTreeMap<_, _>, Refusal>>()?;
+                let entries = self.traced(kin, erase.entries)?;
                 let is_the_same = |case: &Case| {
                     let order = &case.dossier().order;
                     case.state() != ErasureState::Undone
@@ -138,6 +165,8 @@ impl Clerk<'_> {
                 if let Some((id, _)) = self.0.membership.erasures.iter().find(|(_, case)| is_the_same(case)) {
                     return Ok((id, None));
                 }
+                self.check_reach(kin, &entries)
+                    .or_else(|why| invalid(format!("{why}: nothing was erased, so look at the entries again")))?;
                 (Step::Ordered, Dossier::of_order(secret, Order { act: self.act(erase.staff)?, nonce, entries }))
             }
             ErasureRuling::Undo(id, undo) => match self.case(id)?.state() {
@@ -150,7 +179,7 @@ impl Clerk<'_> {
                 if case.state() == ErasureState::Final {
                     return Ok((id, None));
                 }
-                self.check_confirmable(case, fleets.is_some())?;
+                self.check_confirmable(kin, case, fleets.is_some())?;
                 if fleets.is_none() && case.is_confirmed_by(me) {
                     return Ok((id, None));
                 }
@@ -164,22 +193,11 @@ impl Clerk<'_> {
         }
     }
 
-    /// The records that have ever been linked to an order's entries or import keys.
-    fn linked(&self, order: &Order) -> BTreeSet<RecordId> {
-        let (disk, index) = (self.0.local.disk, self.0.local.log.index());
-        let keys = order.entries.iter().filter(|(entry, _)| entry.guest.is_none()).flat_map(|(_, keys)| keys);
-        let named = order.entries.keys().cloned().chain(keys.map(|key| EntryId::imported_as(key)));
-        named.flat_map(|entry| index.linked_to(disk, &entry)).map(|other| other.record).collect()
-    }
-
-    fn as_straggler(&self, id: RecordId) -> Option<Straggler> {
-        let (erasures, entry) = (&self.0.membership.erasures, EntryId::from(id));
-        let record = self.record(id).filter(|_| !erasures.hides(&entry))?;
-        let of = Screen(erasures).subject_of(&self.0.summary(id, &record))?;
-        Some(Straggler { names: self.names(&entry).into_iter().collect(), entry, of })
-    }
-
     pub fn describe(&self, id: ErasureId) -> Result<Erasure, Refusal> {
+        self.describe_with(&mut Kin::new(&self.0), id)
+    }
+
+    fn describe_with(&self, kin: &mut Kin, id: ErasureId) -> Result<Erasure, Refusal> {
         let (membership, case) = (self.0.membership, self.case(id)?);
         let (dossier, state) = (case.dossier(), case.state());
         let act = |act: &Act| ErasureAct {
@@ -190,44 +208,43 @@ impl Clerk<'_> {
             revoked: membership.is_revoked(act.by),
         };
         let is_open = matches!(state, ErasureState::Ordered | ErasureState::Confirmed) && self.is_at_a_shelter();
-        let listed = |entry: &EntryId| match is_open && !self.is_destroyed(entry) {
+        let named = |entry: &EntryId| match is_open && !self.is_destroyed(entry) {
             true => ErasedEntry { entry: entry.clone(), names: self.names(entry).into_iter().collect() },
             false => ErasedEntry { entry: entry.clone(), names: Vec::new() },
         };
         let has_stragglers = state != ErasureState::Undone && self.is_at_a_shelter();
-        let linked = if has_stragglers { self.linked(&dossier.order) } else { BTreeSet::new() };
+        let stragglers = if has_stragglers { kin.stragglers_of(&dossier.order) } else { BTreeMap::new() };
+        let listed = |(entry, of)| Straggler { names: self.names(&entry).into_iter().collect(), entry, of };
         Ok(Erasure {
             id,
             digest: dossier.digest(),
             state,
-            entries: dossier.order.entries.keys().map(listed).collect(),
-            stragglers: linked.into_iter().filter_map(|id| self.as_straggler(id)).collect(),
+            entries: dossier.order.entries.keys().map(named).collect(),
+            stragglers: stragglers.into_iter().map(listed).collect(),
             ordered: act(&dossier.order.act),
             confirmed: dossier.confirmation.as_ref().map(|confirmation| act(&confirmation.act)),
             by_fleet_key: dossier.confirmation.as_ref().is_some_and(|it| it.is_the_fleets),
             undone: case.undo().map(act),
-            cannot_confirm: self.check_confirmable(case, false).err().map(|refusal| refusal.to_string()),
+            still_hidden: state == ErasureState::Undone && dossier.order.entries.keys().any(|entry| kin.hides(entry)),
+            cannot_confirm: self.check_confirmable(kin, case, false).err().map(|refusal| refusal.to_string()),
         })
     }
 
     pub fn list(&self) -> floodline_api::Erasures {
-        let all = self.0.membership.erasures.iter().filter_map(|(id, _)| self.describe(id).ok());
+        let kin = &mut Kin::new(&self.0);
+        let all = self.0.membership.erasures.iter().filter_map(|(id, _)| self.describe_with(kin, id).ok());
         let mut erasures = Vec::from_iter(all);
         erasures.sort_by_key(|erasure| Reverse(erasure.ordered.at));
         floodline_api::Erasures { erasures }
     }
 
-    /// An erasure changes what records show, and has no position in the log. So a cursor of the feed keeps a print of the
-    /// erasures. If that is out of date, this renews it, and gives each record that any erasure bears on.
-    pub fn changed_since(&self, print: &mut Option<[u8; 8]>) -> BTreeSet<RecordId> {
-        let erasures = &self.0.membership.erasures;
-        let standing = Vec::from_iter(erasures.iter().map(|(id, case)| (id, case.state() == ErasureState::Undone)));
-        let now = (!erasures.is_empty()).then(|| fingerprint(&standing));
-        if std::mem::replace(print, now) == now {
-            return BTreeSet::new();
-        }
-        let orders = erasures.iter().map(|(_, case)| &case.dossier().order);
-        let records = orders.flat_map(|order| order.entries.keys().map(|it| it.record).chain(self.linked(order)));
+    /// The records here whose views an order may change, whether it stands or has been undone.
+    pub fn records_tied_to(&self, order: &Order) -> BTreeSet<RecordId> {
+        let records = Kin::new(&self.0).ever_tied_to(order).into_iter().map(|entry| entry.record);
         records.filter(|&id| self.record(id).is_some()).collect()
+    }
+
+    pub fn hides_record(&self, id: RecordId) -> bool {
+        Kin::new(&self.0).hides(&id.into())
     }
 }

@@ -195,6 +195,13 @@ impl Links {
     }
 }
 
+impl Links {
+    /// No log can take what a hub places after a write with a repeated note. So its members leave it, and elect another.
+    fn unless_hub_is_stranded(&self, id: LinkId, fault: Fault) -> Result<Fault, Fault> {
+        if fault == Fault::RepeatedNote && self.upstream == Some(id) { Err(fault) } else { Ok(fault) }
+    }
+}
+
 impl Replica {
     pub(crate) fn open_link(&mut self, dial: Option<(Address, Bond)>) -> LinkId {
         let id = self.add_link(dial, None);
@@ -332,7 +339,8 @@ impl Replica {
     pub(crate) fn read_inbox(&mut self, inbox: &mut Inbox) -> Result<bool, Fault> {
         let (id, others) = (inbox.link, self.inboxes.len());
         self.rounds.stir(self.cx.now, id);
-        self.verify_some(id).or_else(|fault| self.exchanges.skip_item(id, fault))?;
+        self.verify_some(id)
+            .or_else(|fault| self.exchanges.skip_item(id, self.links.unless_hub_is_stranded(id, fault)?))?;
         while !self.exchanges.is_verifying(id) && self.inboxes.len() == others {
             match inbox.events.next().filter(|_| self.links.contains_key(&id)) {
                 None => return Ok(false),
@@ -340,7 +348,14 @@ impl Replica {
                 Some(Event::Message(bytes, charge)) => {
                     let message = Message::read(&bytes).ok_or(Fault::Garbled)?;
                     self.charge(id, &message, charge as u64);
-                    self.dispatch(id, message)?;
+                    match self.dispatch(id, message) {
+                        // The sender is honest, and would send the same write again on its next link.
+                        Err(fault @ Fault::RepeatedNote) => {
+                            self.links.unless_hub_is_stranded(id, fault)?;
+                            tracing::warn!(link = id.0, "skipped a message: {fault}");
+                        }
+                        outcome => outcome?,
+                    }
                 }
             }
         }
@@ -374,7 +389,9 @@ impl Replica {
             Message::Tunnel(_) if is_handover => Err(Fault::OutOfTurn),
             // The dialler of a thin link opens its exchange before it hears that this disk takes no writes.
             Message::Exchange(_) if is_handover && self.links.class(id).is_some() => Ok(()),
-            Message::Exchange(message) => self.trade(id, message).or_else(|fault| self.exchanges.skip_item(id, fault)),
+            Message::Exchange(message) => self
+                .trade(id, message)
+                .or_else(|fault| self.exchanges.skip_item(id, self.links.unless_hub_is_stranded(id, fault)?)),
             Message::Copying(message) => self.take_copying(id, message),
             Message::ToHub(message) => self.serve(id, message),
             Message::ToMember(message) if self.links.upstream == Some(id) => self.heed(message),
