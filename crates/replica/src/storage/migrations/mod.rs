@@ -23,6 +23,7 @@ mod horizon;
 pub(crate) mod remerge;
 mod repair_wait;
 mod repeated_notes;
+mod resweep;
 mod unmarked_stand_ins;
 mod unwatched;
 
@@ -65,6 +66,7 @@ const STEPS: &[Step] = &[
     Whole(unwatched::await_copies_of_former_leases),
     Signing(repeated_notes::drop_repeated_notes),
     Whole(false_extensions::forget_false_extensions),
+    Whole(resweep::sweep_erasures_again),
     // Add new steps above this line.
 ];
 
