@@ -258,6 +258,15 @@ impl Search<'_> {
         };
         findings.whole = (!people.is_empty()).then(|| Whole::of(&people, is_no_news));
         let linked = roots.into_iter().flat_map(|id| graph.possibly(id)).collect::<BTreeSet<_>>();
+        // A card has one copy of a guest's row: the one that staff have dealt with, or else the one that is listed.
+        let is_dealt_with = |entry: &Entry| {
+            report.is_some_and(|it| it.verdict_on(entry).is_some()) || watch.shown().any(|it| it.entry == entry.id)
+        };
+        let is_spare = |entry: &Entry| {
+            let mut copies = entry.twin.copies.iter().filter_map(|copy| graph.shown(copy));
+            (entry.twin.adds_nothing() || copies.any(|copy| copy.twin.is_redundant && is_dealt_with(copy)))
+                && !is_dealt_with(entry)
+        };
         for id in linked.iter().copied().chain(&confirmed) {
             findings.looked_at.insert(id.clone());
             let Some(entry) = graph.shown(id) else {
@@ -270,7 +279,8 @@ impl Search<'_> {
             findings.looked_at.extend(id.on_any_roster());
             // Staff have seen what they typed at this desk.
             let has_moved = entry.moved_on.iter().any(|desk| *desk != Some(here)) && !entry.is_as_imported();
-            if linked.contains(id) && (is_news(entry) || has_moved) && !is_rejected(entry) && !is_history(entry) {
+            let is_new = !is_rejected(entry) && !is_history(entry) && !is_spare(entry);
+            if linked.contains(id) && (is_news(entry) || has_moved) && is_new {
                 findings.offer(entry);
             }
         }

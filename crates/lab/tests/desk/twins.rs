@@ -328,3 +328,18 @@ fn a_death_on_another_shelters_copy_reaches_a_reunited_family_and_a_camp_that_sa
     until("the family's card tells of it", || north.page("/waiting").text().contains("Dead"));
     until("East is told", || east.page("/messages").text().contains("Dead"));
 }
+
+#[test]
+fn a_family_who_has_confirmed_one_copy_of_a_guest_is_not_offered_the_other() {
+    let (mut north, south) = Laptop::two_camps();
+    [&north, &south].into_iter().for_each(|laptop| drop(import(laptop, "rosters", GUESTS)));
+    let guest = entry_of(&north, "Kofi Mensah");
+    let report = north.report(&[("name", "Kofi Mensah"), ("age", "40")]);
+    north.record(report).judge(&guest, true);
+    north.exchange_with(&south);
+    // The search that offers this sighting has also seen both copies.
+    north.sighting_of(&guest, &[("name", "Kofi Mensah"), ("status", "alive"), ("place", "Clinic")]);
+    until("the sighting is on the card", || north.page("/waiting").text().contains("Clinic"));
+    let card = north.page("/waiting").text();
+    assert_eq!(card.matches("On a roster").count(), 1, "{card}");
+}
