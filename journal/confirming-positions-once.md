@@ -26,6 +26,9 @@ Only the chosen ones were built. The figures for the others are estimates.
 In `crowd_tests.rs`, a camp has 3,200 unmarked writes and disks whose outlines hold under a third of them. A return asks about no position. If the writers have only their hub's word, as after an upgrade,
 each position is asked about once, and the hub and its two keepers decode at most one log each, with 4 members or with 20. The tester's case of 200 phones holds on real processes.
 
+One simulated run of `creek --faults`, with 11,186 writes, gave the same times to find and to mark before and after this round's changes to copying and confirming. Camps' radios moved 45.4 MB in place of 46.4,
+and the devices took 240,243 steps in place of 247,615. Processor time was not compared, since the machine was busy.
+
 ## A wrong guess, and what is left
 
 The first form of that test counted 15,383 summaries, where three logs have 9,600. The rest was the hub bringing the returning members' caches up to date, which is paced and shared by its own rules.
