@@ -108,7 +108,12 @@ fn reconcile(
     is_retired: impl Fn(&AccountVersion) -> bool,
 ) {
     for holder in vault.holders(key) {
-        let account = accounts.iter().find(|(account, _)| holder.is(key, &account.name));
+        // An earlier release may have made an account under each spelling, and tagged the slot with the exact one.
+        let namesakes = accounts.iter().filter(|(account, _)| holder.is(key, &account.name));
+        let account = namesakes.max_by_key(|(account, now)| {
+            let is_noted = holder.account.as_ref().is_some_and(|then| then.salt == now.salt);
+            (is_noted, holder.name.is_none() && holder.is_exactly(key, &account.name), may_unlock(account.role))
+        });
         match (account, &holder.account) {
             (Some((account, _)), _) if !may_unlock(account.role) => vault.withdraw(key, holder.tag),
             (Some((account, now)), then) if then.as_ref().is_none_or(|then| then.salt == now.salt) => {
@@ -248,6 +253,34 @@ mod tests {
             reconcile(&mut vault, key, &store, |_| is_retired);
             let opened = vault.open(Credential::Password { name: "Amy", password: "a long password" });
             assert_eq!((opened.is_some(), vault.protection()), (unlocks, Protection::Password));
+        }
+    }
+
+    #[test]
+    fn a_volunteer_with_the_other_spelling_of_a_name_costs_an_administrator_no_password() {
+        let phone = Applicant { name: "phone".into(), role: Role::Handheld, camp: None, seed: [1; 32] };
+        let enrolment = Authority::found("valley", Default::default(), [2; 32]).enrol([phone]).remove(0);
+        let account = |name: &str, salt, role| {
+            let (account, version) = amy(salt, role);
+            (Account { name: name.into(), ..account }, version)
+        };
+        let (composed, decomposed) = ("Jos\u{e9}", "Jose\u{301}");
+        for (his, other, is_from_an_earlier_release) in
+            [(composed, decomposed, true), (composed, decomposed, false), (decomposed, composed, false)]
+        {
+            let (key, mut vault) = (FolderKey::of(&enrolment), Vault::unprotected(&enrolment));
+            vault.set_password(key, his, "a long password");
+            if is_from_an_earlier_release {
+                vault.note_holder(key, Holder { name: None, ..vault.holders(key).remove(0) });
+            }
+            for (his_role, others_role, unlocks) in [
+                (AccessScope::Admin, AccessScope::Volunteer, true),
+                (AccessScope::Volunteer, AccessScope::Admin, false),
+            ] {
+                let accounts = [account(other, "theirs", others_role), account(his, "his", his_role)];
+                reconcile(&mut vault, key, &accounts, |_| false);
+                assert_eq!(vault.has_password_of(key, his), unlocks, "{his:?} as {his_role}");
+            }
         }
     }
 }

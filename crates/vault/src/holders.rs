@@ -38,6 +38,11 @@ impl Holder {
     pub fn is(&self, key: FolderKey, name: &str) -> bool {
         key.is_tag_of(name, &self.tag)
     }
+
+    /// As `is`, for this one spelling of the name.
+    pub fn is_exactly(&self, key: FolderKey, name: &str) -> bool {
+        key.tag(name) == self.tag
+    }
 }
 
 impl Vault {
