@@ -192,7 +192,13 @@ impl<'a> Kin<'a> {
             keys.extend(view.guests_ever().into_iter().map(|guest| (guest.clone(), copy_keys(&view, &camp, &guest))));
         }
         for (guest, traces) in self.erasures.hidden_guests(roster) {
-            keys.entry(guest).or_default().extend(traces.into_iter().filter(|trace| is_a_copy_key(trace)));
+            let ordered = Vec::from_iter(traces.into_iter().filter(|trace| is_a_copy_key(trace)));
+            // An order of release 0.3.0 has none, so it hides no copy, and must not list one as hidden.
+            if ordered.is_empty() {
+                keys.remove(&guest);
+            } else {
+                keys.entry(guest).or_default().extend(ordered);
+            }
         }
         keys
     }

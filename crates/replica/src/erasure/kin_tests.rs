@@ -162,3 +162,22 @@ fn known_bug_the_long_note_of_a_guest_with_a_slash_in_their_id_is_destroyed() {
     bed.tour();
     assert!(bed.devices[NORTH].membership.erasures.condemned.get().takes_text(note), "the text is still stored");
 }
+
+/// No order of release 0.3.0 has copy keys. This one has none because it is made before the guest's row arrives.
+#[test]
+fn an_order_without_copy_keys_lists_a_guests_copy_as_hidden_only_if_it_is() {
+    let mut bed = valley();
+    let roster =
+        json!({"place": "Gym", floodline_api::IMPORT_KEY: "0123456789abcdef", "guest/x": {"name": "Ana Ruiz"}});
+    let [ours, theirs] = [NORTH, SOUTH].map(|at| bed.try_to_make(at, Kind::Roster, None, roster.clone()).unwrap());
+    bed.tour();
+    let [guest, copy] = [ours, theirs].map(|roster| EntryId::of_field(roster, "guest/x"));
+    let (mark, row) = (guest.mark(floodline_api::rows::IMPORTED) + "a.b", floodline_api::rows::Digests::default());
+    for roster in [ours, theirs] {
+        bed.edit(SOUTH, roster, json!({"set": {&mark: [row.to_string()]}}));
+    }
+    bed.erase(NORTH, &[guest]);
+    bed.tour();
+    let is_hidden = !bed.read(NORTH, theirs).unwrap().fields.contains_key("guest/x");
+    assert_eq!(bed.stragglers(NORTH).contains(&copy), is_hidden);
+}
