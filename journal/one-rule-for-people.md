@@ -27,7 +27,7 @@ Sparing a guest's age would mean rewriting the value that also holds their name.
 
 ## Wrong guesses
 
-- **Joining twins by every shared key** would have merged two namesakes of one age whose rows changed places between two versions of a file. A shared row now outranks a shared field name.
+- **Joining twins by every shared key** would have merged two namesakes of one age whose rows changed places between two versions of a file. A shared row now outranks a shared field name. That [was not enough](bugs/namesakes-are-paired-crosswise.md) for real files.
 - **Putting every copy on a person's page** would have shown each guest of a twin roster twice, and a mark would have been written on the spare copy, which puts it on the lists. A spare copy that nobody has used is left out.
 - **The desk needed only the records to pair copies.** The seeded test `random_erasures.rs` found that a namesake lost their protection when an erasure took two copies of a guest. The keys had gone with the marks. The desk now also takes them from the order.
 

@@ -8,6 +8,7 @@ use crate::{EntryId, RecordId, RecordView, fingerprint};
 /// Each key begins with one of these, so that an erasure's traces tell what they stand for.
 const OF_A_ROW: char = 'r';
 const OF_A_GUEST: char = 'g';
+const OF_CELLS: char = 's';
 
 /// Copies are always in one camp, since two camps may each load the same list for a "Gym" of their own.
 fn key(kind: char, camp: &str, what: &str) -> String {
@@ -18,6 +19,11 @@ fn key(kind: char, camp: &str, what: &str) -> String {
 /// Stand for a row of one file, and for equal rows of two versions of a file.
 pub fn row_keys(camp: &str, guest: &str, row: Option<&str>, digests: &Digests) -> Vec<String> {
     row.into_iter().chain([&*format!("{digests} {guest}")]).map(|row| key(OF_A_ROW, camp, row)).collect()
+}
+
+/// Stands for what a row says, whichever of several namesakes it has become. It pairs nobody: see [`copies_among`].
+pub fn cells_key(camp: &str, digests: &Digests) -> String {
+    key(OF_CELLS, camp, &digests.to_string())
 }
 
 /// What guests have in common whose rows differ only in a bed, a date or notes. A guest's field has its name from their
@@ -36,17 +42,19 @@ pub fn copy_keys(roster: &RecordView, camp: &str, entry: &EntryId) -> BTreeSet<S
     let rows = marks.flat_map(|(field, marks)| marks.iter().filter_map(|mark| row_in_mark(field, &mark.value)));
     let rows = Vec::from_iter(rows);
     let of_rows = rows.iter().flat_map(|(row, digests)| row_keys(camp, guest, *row, digests));
-    of_rows.chain(guest_key(camp, guest, rows.iter().map(|(_, digests)| digests))).collect()
+    let of_cells = rows.iter().map(|(_, digests)| cells_key(camp, digests));
+    of_rows.chain(of_cells).chain(guest_key(camp, guest, rows.iter().map(|(_, digests)| digests))).collect()
 }
 
 pub fn is_a_copy_key(trace: &str) -> bool {
-    trace.starts_with([OF_A_ROW, OF_A_GUEST])
+    trace.starts_with([OF_A_ROW, OF_A_GUEST, OF_CELLS])
 }
 
 /// Each two of these guests that are copies, in both orders, given their [`copy_keys`].
 ///
 /// Namesakes of one age get their fields in the order of their rows, which can differ between two versions of a file. So
-/// where a guest shares a row with somebody on another roster, only rows pair them with that roster's guests.
+/// where a guest shares a row with somebody on another roster, only rows pair them with that roster's guests. A guest
+/// whose row has another field on that roster is paired with nobody there, since the same field holds a namesake.
 pub fn copies_among(guests: &BTreeMap<EntryId, BTreeSet<String>>) -> BTreeSet<(EntryId, EntryId)> {
     let mut bearers = BTreeMap::<_, Vec<_>>::new();
     for (guest, keys) in guests {
@@ -61,7 +69,11 @@ pub fn copies_among(guests: &BTreeMap<EntryId, BTreeSet<String>>) -> BTreeSet<(E
     let is_free = |&(one, other): &(&EntryId, &EntryId)| {
         !paired.contains(&(one, other.record)) && !paired.contains(&(other, one.record))
     };
-    let pairs = sharing(OF_A_ROW).chain(sharing(OF_A_GUEST).filter(is_free));
+    let moved = BTreeSet::from_iter(sharing(OF_CELLS).filter(is_free).map(|(one, other)| (one, other.record)));
+    let is_in_place = |&(one, other): &(&EntryId, &EntryId)| {
+        !moved.contains(&(one, other.record)) && !moved.contains(&(other, one.record))
+    };
+    let pairs = sharing(OF_A_ROW).chain(sharing(OF_A_GUEST).filter(is_free).filter(is_in_place));
     pairs.map(|(one, other)| (one.clone(), other.clone())).collect()
 }
 

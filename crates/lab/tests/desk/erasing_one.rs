@@ -129,6 +129,38 @@ fn an_erasure_names_every_copy_of_a_guests_row() {
     assert_eq!(json_of(&north, &["erasures"])[0]["entries"].as_array().unwrap().len(), 2);
 }
 
+/// Two shelters import two namesakes in opposite orders, and the one in bed 3 is erased. Returns the beds that it names.
+fn beds_erased_with_a_namesake_whose_row_moved() -> Vec<String> {
+    let (mut north, south) = Laptop::two_camps();
+    for (desk, beds) in [(&north, [3, 7]), (&south, [7, 3])] {
+        let rows = beds.map(|bed| format!("North,Gym,Ali Hassan,30,{bed}\n")).concat();
+        import(desk, "rosters", &format!("camp,place,name,age,bed\n{rows}"));
+    }
+    let mut beds = Vec::new();
+    for (roster, fields) in [&north, &south].into_iter().flat_map(|desk| records(desk, "roster")) {
+        for (field, values) in fields.as_object().unwrap() {
+            let bed = || values[0]["value"]["bed"].to_string().replace('"', "");
+            beds.extend(field.strip_prefix("guest/").map(|guest| (format!("{roster}.{guest}"), bed())));
+        }
+    }
+    north.exchange_with(&south);
+    erase(&north, &beds.iter().find(|(_, bed)| bed == "3").unwrap().0);
+    let named = json_of(&north, &["erasures"])[0]["entries"].to_string();
+    beds.into_iter().filter(|(entry, _)| named.contains(&format!("\"{entry}\""))).map(|(_, bed)| bed).collect()
+}
+
+#[test]
+fn an_erasure_names_no_namesake_whose_row_changed_places() {
+    let beds = beds_erased_with_a_namesake_whose_row_moved();
+    assert!(!beds.is_empty() && beds.iter().all(|bed| bed == "3"), "{beds:?}");
+}
+
+#[test]
+#[should_panic(expected = "the other copy is not named")]
+fn known_bug_an_erasure_names_the_copy_of_a_row_that_changed_places() {
+    assert_eq!(beds_erased_with_a_namesake_whose_row_moved(), ["3", "3"], "the other copy is not named");
+}
+
 #[test]
 fn a_mark_on_one_copy_of_an_erased_guest_still_covers_an_alias_of_the_other() {
     let (mut north, south) = Laptop::two_camps();

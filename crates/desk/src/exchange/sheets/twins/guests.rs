@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{EntryId, RecordView, copies_among, is_a_copy_key};
+use floodline_api::{EntryId, RecordView, cells_key, copies_among, is_a_copy_key};
 
 use super::super::stored::Stored;
 use super::{keys, row_keys};
@@ -23,7 +23,10 @@ impl TwinGuest {
         redundant: &BTreeSet<EntryId>,
     ) -> BTreeMap<EntryId, Self> {
         let guests = BTreeMap::from_iter(stored.iter().filter(|it| it.id.guest.is_some()).map(|it| (&it.id, it)));
-        let mut keys = BTreeMap::from_iter(guests.values().map(|it| (it.id.clone(), BTreeSet::from_iter(keys(it)))));
+        let keys_of = |it: &Stored| {
+            BTreeSet::from_iter(keys(it).chain(it.marks.iter().map(|mark| cells_key(&it.place.camp, &mark.digests))))
+        };
+        let mut keys = BTreeMap::from_iter(guests.values().map(|it| (it.id.clone(), keys_of(it))));
         // Only its order has the keys of a guest who has been destroyed, and a mark on one copy still covers the others' links.
         for (roster, (guest, traces)) in rosters.iter().flat_map(|view| view.erased.iter().map(|it| (view.id, it))) {
             let erased = traces.iter().filter(|trace| is_a_copy_key(trace)).cloned();
