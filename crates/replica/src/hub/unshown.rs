@@ -95,8 +95,9 @@ impl Hub {
 }
 
 impl Waiting {
+    /// A deferral only puts off placing a write. A write that is deferred is held back like any other.
     fn held_back_waits(&self, log: &IndexedLog) -> impl Iterator<Item = (UpdateId, &Wait)> {
-        self.unplaced().filter(|&(id, wait)| is_held_back(log, id, wait))
+        self.unplaced_or_deferred().filter(|&(id, wait)| is_held_back(log, id, wait))
     }
 
     /// In the order of their writers, and then their own.

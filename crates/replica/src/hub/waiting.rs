@@ -219,7 +219,7 @@ impl Waiting {
         self.writes.next_in_turn(log.heads()).find(|&(id, wait)| is_ready(id, wait)).map(|(id, _)| id)
     }
 
-    fn unplaced_or_deferred(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
+    pub(super) fn unplaced_or_deferred(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
         self.writes.unplaced(..)
     }
 
@@ -650,6 +650,22 @@ mod tests {
     #[test]
     fn an_entry_a_core_an_arrival_and_a_tidying_cost_no_more_beside_ten_times_the_backlog() {
         assert_eq!([20, 200].map(looks_beside_a_backlog), [[1, 1, 1, 0]; 2]);
+    }
+
+    #[test]
+    fn a_stray_that_is_held_back_is_listed_and_its_mark_counts() {
+        use floodline_api::{Reply, Request};
+        let (writer, desk) = (0, 1);
+        let mut bed = Testbed::new(&[Handheld, floodline_fleet::Role::Shelter]);
+        // The shelter is not given the first write, so it cannot show the second.
+        bed.create(writer, json!({"status": "missing"}));
+        let mark = bed.create(writer, json!({"name": "Ana Ruiz", "withheld": true}));
+        let handed = bed.devices[writer].outbox.handed(&*bed.devices[writer].cx.disk, mark).unwrap();
+        let Replica { waiting, cx, log, .. } = &mut bed.devices[desk];
+        waiting.put_stray(&mut *cx.disk, handed, cx.now + Millis::hours(96));
+        assert_eq!(waiting.held_back_in_order(log), [mark]);
+        let Reply::Marks(marks) = bed.ask(desk, Request::Marks { known: None }) else { panic!("no marks") };
+        assert_eq!(marks.held_back.len(), 1);
     }
 
     #[test]

@@ -39,6 +39,10 @@ impl LeasedText {
         }
     }
 
+    pub fn has(&self, id: RecordId) -> bool {
+        self.0.contains_key(&id)
+    }
+
     /// The record is no longer leased.
     pub fn forget(&mut self, disk: &mut dyn Disk, id: RecordId) {
         if self.0.remove(&id).is_some() {

@@ -318,6 +318,10 @@ impl Cache {
         if !self.leases.may_be_last {
             self.return_leases_beyond(budget, cx, links, LEAST);
         }
+        // Release 0.3.0 could put a released record's texts back, where no share counts them.
+        for &id in self.leases.leases.keys().filter(|&&id| !self.leases.text.has(id)) {
+            Self::drop_bodies(&mut *cx.disk, id);
+        }
         self.let_go_of_replaced_bodies(&mut *cx.disk)
     }
 

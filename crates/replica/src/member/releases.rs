@@ -113,6 +113,20 @@ mod tests {
     }
 
     #[test]
+    fn a_text_that_is_released_while_its_write_is_in_the_outbox_does_not_come_back() {
+        let (mut bed, _) = camp_with_a_custodied_write();
+        let record = bed.create(PHONE, json!({ "name": "Cy Dunn", "text": crate::testbed::noise(1, 2000) }));
+        while bed.try_to_ask(PHONE, Request::Release(record)).is_err() {
+            bed.wait(Millis::seconds(1));
+        }
+        assert!(bed.devices[PHONE].outbox.get(record).is_some(), "the release has come too late to show anything");
+        bed.wait(Millis::minutes(5));
+        let phone = &bed.devices[PHONE];
+        assert!(phone.outbox.get(record).is_none() && phone.cache.pinning(record).is_some());
+        assert!(crate::member::Cache::body(&*phone.cx.disk, record, record).is_none());
+    }
+
+    #[test]
     fn a_subject_goes_with_the_last_record_about_it_unless_it_is_still_the_phones_own() {
         let (mut bed, released) = camp_with_a_custodied_write();
         let [edited_since, own, foreign] = [PHONE, PHONE, 0].map(|by| bed.create(by, json!({"name": "Cy Dunn"})));

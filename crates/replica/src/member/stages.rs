@@ -126,7 +126,9 @@ impl Replica {
                 self.local().own_copy(record).is_some_and(|copy| copy.bodies().contains_key(&update.id))
                     || super::replaced_bodies::list(&*self.cx.disk, record).contains(&update.id)
             };
-            if let Some(body) = body.filter(|_| (self.has_cache() || !is_held) && needed()) {
+            // A record that has been released is at most leased, and its texts went with the release.
+            let is_kept = if self.has_cache() { self.cache.owns(record) } else { !is_held };
+            if let Some(body) = body.filter(|_| is_kept && needed()) {
                 Cache::put_body(&mut *self.cx.disk, record, update.id, &body);
             }
         }
