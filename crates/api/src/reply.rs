@@ -184,6 +184,9 @@ pub struct RecordView {
     pub kind: Option<Kind>,
     #[schema(value_type = Option<Id>)]
     pub about: Option<RecordId>,
+    /// Its writer had not been shown the record that it is about, so it may arrive first. Only a node's own desk is told.
+    #[serde(skip)]
+    pub may_precede_its_subject: bool,
     /// The home camp of the device that made the record. A vehicle may have none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub camp: Option<String>,

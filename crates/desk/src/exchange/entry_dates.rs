@@ -3,8 +3,11 @@
 //! A person's elements change with their records, but also with a namesake's mark, a card in the tray, an expiry, a
 //! ruling or a text's arrival. So nothing here predicts a change. Each run makes every person's elements, and compares
 //! their hash with the last run's. If the file of hashes is lost or old, people are dated anew, and nobody is skipped.
+//!
+//! An old file can agree with an old store, and then no hash differs. What gives it away is a follower's date that this
+//! ledger never issued, in the gap between its last date and the restart.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -26,15 +29,36 @@ struct Ledger {
     latest: i64,
     /// By the hash of a person's elements.
     dates: HashMap<[u8; 12], i64>,
+    /// Every date that a run has given out.
+    issued: BTreeSet<i64>,
+    /// The first and the last of the dates that a lost, later ledger may have given out, for each time that this one was
+    /// found on the disk after a restart.
+    gaps: Vec<(i64, i64)>,
+}
+
+impl Ledger {
+    /// Whether a follower that asks from this date may have had people as this ledger never had them.
+    fn may_be_behind(&self, min_entry_date: i64) -> bool {
+        let last_read = min_entry_date - 1;
+        !self.issued.contains(&last_read) && self.gaps.iter().any(|&(first, last)| (first..=last).contains(&last_read))
+    }
+}
+
+struct LedgerFile {
+    path: PathBuf,
+    /// The `latest` of the ledger as this process left it.
+    left_at: Option<i64>,
 }
 
 /// Runs take turns, so that dates rise in the order in which followers can get them.
-pub(crate) struct EntryDates(Arc<Mutex<PathBuf>>);
+pub(crate) struct EntryDates(Arc<Mutex<LedgerFile>>);
 
 /// One run of the feed.
 pub(crate) struct Run {
-    file: OwnedMutexGuard<PathBuf>,
+    file: OwnedMutexGuard<LedgerFile>,
     min_entry_date: i64,
+    /// This follower gets everybody under the new date. Their dates stay as they are for the others.
+    gives_everybody: bool,
     /// The date of whatever has changed.
     stamp: i64,
     before: Ledger,
@@ -43,21 +67,27 @@ pub(crate) struct Run {
 
 impl EntryDates {
     pub fn in_folder(folder: &std::path::Path) -> Self {
-        Self(Arc::new(Mutex::new(folder.join(floodline_node::PFIF_DATES))))
+        Self(Arc::new(Mutex::new(LedgerFile { path: folder.join(floodline_node::PFIF_DATES), left_at: None })))
     }
 
     pub async fn begin(&self, min_entry_date: i64, now: impl Fn() -> i64) -> Outcome<Run> {
         let file = self.0.clone().lock_owned().await;
-        let path = file.clone();
+        let path = file.path.clone();
         let read = tokio::task::spawn_blocking(move || stamped::read::<Ledger>(&path, KIND).ok());
-        let (before, now) = (read.await.ok().flatten().unwrap_or_default(), now());
+        let (mut before, now): (Ledger, _) = (read.await.ok().flatten().unwrap_or_default(), now());
         let next = now.max(before.latest + 1);
         // Changes dated before what is asked for would never reach this follower.
         if min_entry_date > next.max(now + FUTURE_S) {
             return Err(Problem::invalid(say!("exchange.entry_date_in_future", now = rfc_3339(now))));
         }
-        let after = Ledger { latest: before.latest, ..Ledger::default() };
-        Ok(Run { file, min_entry_date, stamp: next.max(min_entry_date), before, after })
+        if file.left_at != Some(before.latest) {
+            before.gaps.retain(|&(first, _)| first <= before.latest);
+            before.gaps.push((before.latest + 1, next.max(now + FUTURE_S)));
+        }
+        let gives_everybody = before.may_be_behind(min_entry_date);
+        let (issued, gaps) = (std::mem::take(&mut before.issued), std::mem::take(&mut before.gaps));
+        let after = Ledger { latest: before.latest, issued, gaps, dates: HashMap::new() };
+        Ok(Run { file, min_entry_date, gives_everybody, stamp: next.max(min_entry_date), before, after })
     }
 }
 
@@ -72,7 +102,9 @@ impl Run {
         let mut hash = [0; 12];
         hasher.finalize_xof().fill(&mut hash);
         let date = *self.after.dates.entry(hash).or_insert(self.before.dates.remove(&hash).unwrap_or(self.stamp));
+        let date = if self.gives_everybody { self.stamp } else { date };
         self.after.latest = self.after.latest.max(date);
+        self.after.issued.insert(date);
         elements.retain(|_| date >= self.min_entry_date);
         elements.iter_mut().for_each(|element| element.set("entry_date", rfc_3339(date)));
         elements
@@ -80,11 +112,12 @@ impl Run {
 
     /// It must come before the end of the download, so that the dates in any whole file are on the disk.
     pub async fn finish(self) -> Outcome<()> {
-        let Self { file, before, after, .. } = self;
-        if before.dates.is_empty() && after.latest == before.latest {
+        let Self { mut file, before, after, .. } = self;
+        if before.dates.is_empty() && after.latest == before.latest && file.left_at == Some(after.latest) {
             return Ok(());
         }
-        let saved = tokio::task::spawn_blocking(move || stamped::write(&file, KIND, &after)).await;
+        let save = move || stamped::write(&file.path, KIND, &after).map(|()| file.left_at = Some(after.latest));
+        let saved = tokio::task::spawn_blocking(save).await;
         let failed = |reason: String| {
             Problem::new(StatusCode::SERVICE_UNAVAILABLE, say!("problem.unavailable", reason = reason))
         };
@@ -118,5 +151,20 @@ mod tests {
         std::fs::write(folder.path().join("pfif-dates"), "damaged").unwrap();
         assert!(run(&dates, &["Ana", "Bo"], 9501, 5000).await.is_err());
         assert_eq!(run(&dates, &["Ana", "Bo"], 9501, 9400).await.unwrap(), [9501, 9501]);
+    }
+
+    #[tokio::test]
+    async fn a_follower_that_has_read_past_an_old_file_gets_everybody_even_after_another_has_asked() {
+        let folder = tempfile::tempdir().unwrap();
+        let (dates, path) = (EntryDates::in_folder(folder.path()), folder.path().join("pfif-dates"));
+        run(&dates, &["Ana withdrawn"], 0, 9000).await.unwrap();
+        let old = std::fs::read(&path).unwrap();
+        assert_eq!(run(&dates, &["Ana"], 9001, 9100).await.unwrap(), [9100]);
+
+        std::fs::write(&path, old).unwrap();
+        let (dates, people) = (EntryDates::in_folder(folder.path()), ["Ana withdrawn", "Bo"]);
+        assert_eq!(run(&dates, &people, 9001, 9200).await.unwrap(), [9200], "the other follower has Ana withdrawn");
+        assert_eq!(run(&dates, &people, 9101, 9300).await.unwrap(), [9300, 9300]);
+        assert_eq!(run(&dates, &people, 9301, 9400).await.unwrap(), [0; 0]);
     }
 }

@@ -242,6 +242,8 @@ impl<'a> Incoming<'a> {
         match self.version.compare(stored) {
             std::cmp::Ordering::Less => return None,
             std::cmp::Ordering::Equal if !differs => return None,
+            // Not all that withdraws a person gives them a later version, so a placeholder wins a tie.
+            std::cmp::Ordering::Equal if !self.has_expired && is_a_placeholder(view) => return None,
             _ => {}
         }
 
@@ -733,6 +735,11 @@ fn edit_of(view: &RecordView, edit: Edit, seen: Vec<floodline_api::UpdateId>) ->
 
 fn number(key: &str) -> u128 {
     u128::from_str_radix(key, 16).expect("a fingerprint is 24 hex digits")
+}
+
+/// Whether a desk's export has withdrawn this person or note, whatever any clock says.
+fn is_a_placeholder(view: &RecordView) -> bool {
+    view.fields.contains_key(REVISED) && instant(&field(view, EXPIRES)) == Some(super::pfif_out::LONG_AGO)
 }
 
 fn has(view: &RecordView, field: &str) -> bool {

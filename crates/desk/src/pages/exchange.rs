@@ -278,6 +278,10 @@ pub async fn export(Extension(visit): Visitor, Path(subject): Path<Subject>) -> 
         Subject::Rosters => ("text/csv; charset=utf-8", "attachment; filename=rosters.csv"),
         Subject::Supplies => ("text/csv; charset=utf-8", "attachment; filename=supplies.csv"),
     };
+    // An answer is never cut into pages, so a client that pages through it would get the same people for ever.
+    if ["skip", "max_results"].iter().any(|name| !matches!(visit.query().get(name), "" | "0")) {
+        return Err(Problem::invalid(say!("exchange.no_pages")));
+    }
     let feed = match visit.query().0.get("min_entry_date") {
         None => None,
         Some(_) if subject != Subject::People || !visit.is_at_a_shelter() => {

@@ -124,6 +124,7 @@ impl<'a> Presenter<'a> {
             id,
             kind: record.origin.map(|origin| origin.kind),
             about: record.origin.and_then(|origin| origin.about).map(|about| about.record),
+            may_precede_its_subject: record.origin.and_then(|origin| origin.about).is_some_and(|about| !about.seen),
             camp: self.membership.camp_of(id.writer.device).map(|camp| self.membership.camp_name(camp)),
             version: VersionView { updates: record.version.updates, digest: record.version.digest },
             age: Age { seconds: age_of(self.wall, written), at: written.0, clock_suspect },
