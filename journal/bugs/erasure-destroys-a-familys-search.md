@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** A search counted as the erased person's if any of its confirmed matches was erased.
 
-**Fix.** It now counts as theirs only if every confirmed or linked match is erased. Deleting its row takes a `Destroyed`, which only a final erasure of all those entries gives.
+**Fix.** It now counts as theirs only if every confirmed or linked match is erased. Deleting its row takes a `Destroyed`, which only a final erasure of all those entries gives. A second tester found that the first form of this fix left out a match that an earlier order had hidden, so one final erasure still deleted a search after the other was undone. The proof now covers hidden matches too.
 
 **Test.** `a_search_with_no_report_outlives_the_final_erasure_of_one_of_its_matches` in `crates/lab/tests/desk/erased_matches.rs`.

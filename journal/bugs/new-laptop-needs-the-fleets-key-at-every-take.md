@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The device did not remember which boxes it had taken.
 
-**Fix.** The store notes the boxes that only the fleet's key opened, once their drive has been taken whole. A wipe, an older disk or a repair forgets them. Having the filler add those boxes again was rejected, since it would copy the whole store for each new device.
+**Fix.** The store notes the boxes that only the fleet's key opened, once their drive has been taken whole. A wipe, an older disk or a repair forgets them. A second tester found that this also skipped the desk of a laptop that was declared lost afterwards. A box whose desk was left now counts as taken only until another laptop of the camp is lost. Having the filler add those boxes again was rejected, since it would copy the whole store for each new device.
 
 **Cost.** One row for each such box.
 

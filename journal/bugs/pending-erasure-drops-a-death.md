@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** A row for an erased person was counted and forgotten, whether or not the erasure was final.
 
-**Fix.** The importing device holds such a row's facts, writes them if the entry is shown again, and deletes them if it is destroyed. It does so for rosters, lists of people and PFIF. See [the decision](../the-desks-rows-and-erasures.md).
+**Fix.** The importing device holds such a row's facts, writes them if the entry is shown again, and deletes them if it is destroyed. It does so for rosters, lists of people and PFIF. A second tester found that the first form of this fix looked for the entry again by its present name and age, and so missed a guest whom staff had corrected. An entry that has ever had the name now gets the facts directly. See [the decision](../the-desks-rows-and-erasures.md).
 
 **Cost.** The facts are on one device until the undo reaches it, so a camp that hears of the undo first shows the person as they were until the mark arrives, as with any new mark.
 

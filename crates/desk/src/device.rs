@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::cases::history;
 use crate::cases::notices::Reader;
-use crate::exchange::Keyless;
+use crate::exchange::{Keyless, is_a_spent_stand_in};
 use crate::marked_names::KnownNames;
 use crate::on_screen::OnScreen;
 use crate::problem::{Outcome, Problem};
@@ -248,6 +248,7 @@ impl Device {
     }
 
     async fn leave_out_twins(&self, found: &mut Found) -> Outcome<()> {
+        found.hits.retain(|hit| !hit.summary.as_ref().is_some_and(|it| is_a_spent_stand_in(it, self.now())));
         let summaries = found.hits.iter().filter_map(|hit| hit.summary.as_ref()).collect();
         let (twins, redundant) = crate::exchange::Twins::around(self, summaries).await?;
         found.hits.retain(|hit| !redundant.contains(&EntryId::of_field(hit.record, &hit.field)));

@@ -7,11 +7,11 @@ use anyhow::{Result, ensure};
 use floodline_api::DeviceId;
 use floodline_client::Client;
 use floodline_fleet::{Certificate, Role};
-use floodline_node::{BoxId, Consignment, Freight, Readers, Ruled, Source, Unloaded, unload_in_rounds};
+use floodline_node::{BoxId, Consignment, Enrolled, Freight, Readers, Ruled, Source, Unloaded, unload_in_rounds};
 use indicatif::{ProgressBar, ProgressIterator};
 use serde::Serialize;
 
-use super::boxes::{Boxes, Contents, Found, PieceId, desk_id, id_of};
+use super::boxes::{Boxes, Contents, Found, PieceId, desk_id, encode, id_of};
 use super::standing;
 use crate::output::count;
 
@@ -85,13 +85,35 @@ struct Taking<'a> {
     /// The locked boxes that the fleet's key has opened for this device at an earlier take, and those that it opens now.
     taken_before: HashSet<BoxId>,
     opened_by_key: BTreeSet<u32>,
+    /// The boxes with the desk of another laptop of this camp, which is not taken while that laptop is in use.
+    desks_left: BTreeSet<u32>,
     report: Report,
 }
 
+/// The laptops of this device's camp whose desks it may take over.
+fn lost_laptops(device: &Client, me: &Certificate, trust_revoked: bool) -> Result<BTreeSet<DeviceId>> {
+    #[derive(serde::Deserialize)]
+    struct Reply {
+        result: Vec<Enrolled>,
+    }
+    let (all, camp) = (device.post::<Reply>("/v1/roll/devices", &())?.result, standing(device, me)?.camp);
+    let is_replaced =
+        |it: &Enrolled| it.role == Role::Shelter && it.camp == camp && it.lost && (trust_revoked || !it.revoked);
+    Ok(all.into_iter().filter(is_replaced).map(|it| it.device).collect())
+}
+
+/// A box whose desk was left counts as taken only until another of the camp's laptops is lost.
+fn left_desk_id(id: BoxId, lost_laptops: &BTreeSet<DeviceId>) -> BoxId {
+    id_of(&encode(&(id, lost_laptops)))
+}
+
 pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool) -> Result<Report> {
-    let (unopened, locked_out, put_off, pieces, desks, opened_by_key, report) = Default::default();
+    let (unopened, locked_out, put_off, pieces, desks, opened_by_key, desks_left, report) = Default::default();
     let ids = Vec::from_iter(boxes.numbers().into_iter().filter_map(|number| boxes.id(number)));
-    let taken_before = HashSet::from_iter(device.post_packed::<Vec<BoxId>>(TAKEN, &Vec::<BoxId>::new())?);
+    let noted = HashSet::<_>::from_iter(device.post_packed::<Vec<BoxId>>(TAKEN, &Vec::<BoxId>::new())?);
+    let lost_laptops = lost_laptops(device, me, trust_revoked)?;
+    let is_noted = |id: &BoxId| noted.contains(id) || noted.contains(&left_desk_id(*id, &lost_laptops));
+    let taken_before = ids.iter().copied().filter(is_noted).collect();
     let last_box = ids.last().copied().unwrap_or_default();
     let mut taking = Taking {
         boxes,
@@ -106,6 +128,7 @@ pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool
         desks,
         taken_before,
         opened_by_key,
+        desks_left,
         report,
     };
     taking.take_rulings()?;
@@ -117,7 +140,11 @@ pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool
     let report = Report { damaged_files, locked_files: locked.len() as u64, ..taking.report };
     device.post_packed::<()>("/v1/freight/finish", &report.left_out().is_empty().then_some(ids))?;
     if report.left_out().is_empty() && !taking.opened_by_key.is_empty() {
-        let ids = Vec::from_iter(taking.opened_by_key.iter().filter_map(|&number| boxes.id(number)));
+        let ids = Vec::from_iter(taking.opened_by_key.iter().filter_map(|number| {
+            boxes
+                .id(*number)
+                .map(|id| if taking.desks_left.contains(number) { left_desk_id(id, &lost_laptops) } else { id })
+        }));
         device.post_packed::<Vec<BoxId>>(TAKEN, &ids)?;
     }
     Ok(report)
@@ -300,6 +327,7 @@ impl Taking<'_> {
                 }
                 let laptop = standing(self.device, &filler)?;
                 if !laptop.lost || (laptop.revoked && !self.trust_revoked) {
+                    self.desks_left.insert(number);
                     self.report.trays_left_of.extend(desk.has_drafts().then(|| laptop.name.clone()));
                     self.report.searches_left_of.extend((desk.searches() > 0).then_some(laptop.name));
                     continue;

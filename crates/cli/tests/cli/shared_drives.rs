@@ -89,3 +89,20 @@ fn a_link_to_the_fleets_key_stays_a_link() {
     assert!(site.path("fleet.key").is_symlink());
     assert_ne!(first[0]["device"], site.json("", "enrol two --camp North --fleet stick/fleet.key")[0]["device"]);
 }
+
+#[test]
+fn a_desk_that_was_left_in_a_locked_box_is_not_skipped_once_its_laptop_is_lost() {
+    let mut site = Site::with(&["old,shelter,North", "stolen,handheld,North"]);
+    site.plug_in("usb");
+    site.enrol_late_shelter("new", "North");
+    site.configure("new", "discovery = false");
+    ["old", "new"].into_iter().for_each(|shelter| site.serve(shelter));
+    site.run("old", "revoke stolen --yes");
+    site.api("old").submit("/waiting", [("key", &*floodline_client::fresh_key()), ("name", "Lina Haddad")]).unwrap();
+    site.run("old", "drive fill usb");
+    site.shows("new", "drive take usb --fleet fleet.key", &["declare it lost"]);
+    site.run("new", "drive take usb --fleet missing.key");
+    site.run("new", "lost old --yes");
+    site.refuses("new", "drive take usb --fleet missing.key", "cannot open");
+    assert_eq!(site.json("new", "drive take usb --fleet fleet.key")["standing_searches"], 1);
+}

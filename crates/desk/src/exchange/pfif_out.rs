@@ -30,7 +30,7 @@ use crate::unread::Wait;
 use crate::words::term;
 
 /// A placeholder's expiry, which is in the past by any clock. The second before it is for those who have been merged.
-const LONG_AGO: i64 = 1;
+pub(super) const LONG_AGO: i64 = 1;
 /// A follower that stops reading for this long is cut off, since the others wait for their turn.
 const FOLLOWERS_PATIENCE: std::time::Duration = std::time::Duration::from_secs(60);
 

@@ -41,19 +41,24 @@ impl Match {
 }
 
 impl Watch {
-    /// The entries of the person sought. A search with no report has none until staff confirm a match.
+    /// The entries of the person sought, whether or not they are erased.
     fn sought_entries(&self) -> Vec<EntryId> {
-        match self.report {
-            Some(report) => vec![report.into()],
-            None if !self.has_confirmed() => Vec::new(),
-            None => self.shown().filter(|found| found.is_of_the_case()).map(|found| found.entry.clone()).collect(),
-        }
+        let matches = self.matches.iter().filter(|found| found.is_of_the_case()).map(|found| found.entry.clone());
+        self.report.map_or_else(|| matches.collect(), |report| vec![report.into()])
     }
 
     /// Whether the person sought has been erased whole. While any of their entries remains, so does the search.
+    ///
+    /// A search with no report is for nobody in particular until staff confirm a match, and again once it has outlived
+    /// the erasure of all its confirmed matches.
     pub fn is_for_the_erased(&self, erased: &Erased) -> bool {
-        let entries = self.sought_entries();
-        !entries.is_empty() && entries.iter().all(|entry| erased.hides(entry))
+        let is_for_somebody = self.report.is_some() || self.has_confirmed();
+        is_for_somebody && self.sought_entries().iter().all(|entry| erased.hides(entry))
+    }
+
+    /// Gives the proof if every erasure that takes the person sought is final.
+    fn is_for_the_destroyed(&self, erased: &Erased) -> Option<Destroyed> {
+        erased.destroys(&self.sought_entries()).filter(|_| self.is_for_the_erased(erased))
     }
 
     /// Hides the matches that are erased, and shows those again that no longer are.
@@ -74,7 +79,7 @@ pub(super) async fn follow(device: &Device, cards: &Arc<Cards>, erased: Erased) 
     let work = device.rows(move |rows| {
         let mut unlisted = Vec::from_iter(erased.hidden().map(EntryId::to_string));
         for (id, before) in rows.all::<Watch>(WATCH) {
-            if let Some(proof) = erased.destroys(&before.sought_entries()) {
+            if let Some(proof) = before.is_for_the_destroyed(&erased) {
                 delete(rows, &id, proof);
             }
             if before.is_for_the_erased(&erased) {
@@ -121,13 +126,22 @@ mod tests {
     fn a_search_with_no_report_goes_only_with_all_of_its_person() {
         let mut watch = search(&[Some(true), None, Some(false)]);
         let first = Erased::with(&[], &[&entry(1)]);
-        assert!(watch.is_for_the_erased(&first) && first.destroys(&watch.sought_entries()).is_some());
+        assert!(watch.is_for_the_erased(&first) && watch.is_for_the_destroyed(&first).is_some());
 
         watch.matches[1].is_linked = true;
-        assert!(!watch.is_for_the_erased(&first) && first.destroys(&watch.sought_entries()).is_none());
+        assert!(!watch.is_for_the_erased(&first) && watch.is_for_the_destroyed(&first).is_none());
         // The search has outlived its confirmed match, whatever becomes of the link.
         watch.follow_erasures(&first);
         watch.matches[1].is_linked = false;
-        assert!(!watch.is_for_the_erased(&first) && first.destroys(&watch.sought_entries()).is_none());
+        assert!(!watch.is_for_the_erased(&first) && watch.is_for_the_destroyed(&first).is_none());
+    }
+
+    #[test]
+    fn a_search_is_not_deleted_while_the_erasure_of_an_earlier_match_can_be_undone_or_has_been() {
+        let mut watch = search(&[Some(true), Some(true)]);
+        watch.follow_erasures(&Erased::with(&[&entry(1)], &[]));
+        let (ordered, undone) = (Erased::with(&[&entry(1)], &[&entry(2)]), Erased::with(&[], &[&entry(2)]));
+        assert!(watch.is_for_the_erased(&ordered) && watch.is_for_the_destroyed(&ordered).is_none());
+        assert!(!watch.is_for_the_erased(&undone) && watch.is_for_the_destroyed(&undone).is_none());
     }
 }

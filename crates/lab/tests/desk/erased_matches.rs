@@ -13,16 +13,16 @@ const ERASED: &str = "A match has been erased";
 
 impl Laptop {
     /// Orders the erasure of this entry alone, and gives the erasure's id.
-    fn erase_only(&self, entry: impl Display) -> String {
+    pub fn erase_only(&self, entry: impl Display) -> String {
         let erasure = self.says(&["erase", &entry.to_string(), "--only", "--yes", "--json"]);
         serde_json::from_str::<Value>(&erasure).unwrap()["id"].as_str().unwrap().into()
     }
 
-    fn undo_erasure(&self, erasure: &str) {
+    pub fn undo_erasure(&self, erasure: &str) {
         self.says(&["erasures", "undo", erasure, "--yes"]);
     }
 
-    fn make_final(&self, erasure: &str) {
+    pub fn make_final(&self, erasure: &str) {
         self.says(&["erasures", "confirm", erasure, "--with-fleet-key", "--yes"]);
     }
 
@@ -129,6 +129,8 @@ fn a_death_and_a_mark_that_are_imported_during_an_erasure_count_once_it_is_undon
         )
     };
     north.imports("rosters", rows("", ""), &[]);
+    // The next list still has the age that staff have corrected.
+    north.form(north.guest(NAME, "")).send("/edit", &[("age", "85")]);
     let erasures = [NAME, "Ana Ruiz", "Bo Chen"].map(|name| north.erase_only(north.guest(name, "")));
     assert_eq!(north.imports("rosters", rows("dead", "yes"), &[])["erased"], 3);
     assert_eq!(north.hits(NAME) + north.hits("Ana Ruiz"), 0);

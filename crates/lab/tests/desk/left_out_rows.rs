@@ -1,6 +1,6 @@
 //! What a row still does if it is left out, and what an import says that it has done.
 
-use floodline_api::Kind;
+use floodline_api::{EntryId, Kind};
 use serde_json::{Value, json};
 
 use crate::laptop::Laptop;
@@ -98,4 +98,42 @@ fn an_import_that_runs_out_of_room_does_not_claim_to_have_stopped_between_two_ro
     let report =
         desk.imports("people", format!("name,status,description\n{}", String::from_iter((0..6000).map(row))), &[]);
     assert!(report["stopped"].as_str().unwrap().contains("some later ones may be stored"), "{}", report["stopped"]);
+}
+
+#[test]
+fn withdrawing_a_stand_in_hides_no_death_that_was_put_on_it_or_logged_from_it() {
+    let (mut north, mut south) = Laptop::two_camps();
+    let list = format!("name,age,status,place\n{NAME},58,found,Barn\nBo Chen,40,found,Barn\n");
+    north.imports("people", &list, &[]);
+    let found: Value = serde_json::from_str(&north.says(&["search", NAME, "--json"])).unwrap();
+    north.sees(found["hits"][0]["record"].as_str().unwrap(), "dead", "Morgue", &[]);
+    south.exchange_with(&north);
+    Laptop::apart(
+        [&mut north, &mut south],
+        |north| _ = north.imports("people", &list, &["--means", "found=alive"]),
+        |south| _ = south.imports("people", "name,age,status,place\nBo Chen,40,Died of cholera,Weir\n", &[]),
+    );
+    assert!(north.page(&format!("/?q={NAME}")).text().contains("Morgue"));
+    assert!(!north.kiosk("Bo Chen").contains("Barn") && north.says(&["unread"]).contains("cholera"));
+}
+
+#[test]
+fn a_row_that_is_left_out_does_not_bring_back_somebody_who_is_erased() {
+    let desk = Laptop::start();
+    let (list, roster) =
+        ("name,age,status,place\nNAME,40,STATUS,Weir\n", "place,name,age,status\nGym,NAME,40,STATUS\n");
+    let imports: [(_, _, _, &[_]); 3] = [
+        ("people", list, "Kwame Mensah", &["--means", "wibble=alive"]),
+        ("people", list, "Ingrid Larsen", &[]),
+        ("rosters", roster, "Omar Haddad", &["--means", "wibble=here"]),
+    ];
+    for (subject, rows, name, answer) in imports {
+        let rows = rows.replace("NAME", name).replace("STATUS", "wibble");
+        desk.imports(subject, &rows, answer);
+        let hit = &serde_json::from_str::<Value>(&desk.says(&["search", name, "--json"])).unwrap()["hits"][0];
+        let entry = EntryId::of_field(hit["record"].as_str().unwrap().parse().unwrap(), hit["field"].as_str().unwrap());
+        desk.make_final(&desk.erase_only(entry));
+        assert!(desk.imports(subject, &rows, &[])["stopped"].is_null());
+        assert_eq!(desk.hits(name), 0, "{name}");
+    }
 }

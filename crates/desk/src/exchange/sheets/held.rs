@@ -5,8 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use floodline_api::{EntryId, Erasure, ErasureState};
+use floodline_api::{EntryId, Erasure, ErasureState, Place, name_print};
 use floodline_names::{Agreement, compare};
+use floodline_sheets::comparable;
 use serde::{Deserialize, Serialize};
 
 use super::left_out::Facts;
@@ -21,20 +22,41 @@ const HELD: &str = "held row/";
 struct Held {
     /// A hidden entry that the row may be about.
     entry: EntryId,
+    /// It has, or once had, the row's name.
+    has_had_the_name: bool,
     facts: Facts,
 }
 
 /// The entries of the erasures that are not settled, which these facts may be about. Only a shelter knows their names.
-fn subjects<'a>(erasures: &'a [Erasure], facts: &'a Facts) -> impl Iterator<Item = &'a EntryId> {
-    let may_be = |names: &[String]| {
-        names.is_empty() || facts.name.is_empty() || names.iter().any(|it| compare(it, &facts.name) == Agreement::Same)
+fn subjects<'a>(erasures: &'a [Erasure], facts: &'a Facts) -> impl Iterator<Item = Held> {
+    let held = |(entry, names): (&EntryId, &Vec<String>)| {
+        let has_had_the_name = names.iter().any(|it| compare(it, &facts.name) == Agreement::Same);
+        let may_be = has_had_the_name || names.is_empty() || facts.name.is_empty();
+        may_be.then(|| Held { entry: entry.clone(), has_had_the_name, facts: facts.clone() })
     };
     let open = erasures.iter().filter(|it| matches!(it.state, ErasureState::Ordered | ErasureState::Confirmed));
     open.flat_map(move |erasure| {
         let entries = erasure.entries.iter().map(|it| (&it.entry, &it.names));
         let all = entries.chain(erasure.stragglers.iter().map(|it| (&it.entry, &it.names)));
-        all.filter(move |(_, names)| may_be(names)).map(|(entry, _)| entry)
+        all.filter_map(held)
     })
+}
+
+/// The lines of those rows of a roster that have the name of a guest who has been erased from it.
+pub async fn of_erased_guests<'a>(device: &Device, all: impl Iterator<Item = &'a Facts>) -> Outcome<BTreeSet<u64>> {
+    let (rows, mut lines) = (Vec::from_iter(all.filter(|facts| facts.roster.is_some())), BTreeSet::new());
+    if rows.is_empty() {
+        return Ok(lines);
+    }
+    let erased = Erased::read(device).await?;
+    for record in BTreeSet::from_iter(erased.hidden().filter(|it| it.guest.is_some()).map(|it| it.record)) {
+        let Some(roster) = device.read(record).await? else { continue };
+        let (place, prints) =
+            (comparable(&Place::of(&roster).name), BTreeSet::from_iter(roster.erased.values().flatten()));
+        let here = rows.iter().filter(|facts| facts.roster.as_ref().is_some_and(|it| it.is_empty() || *it == place));
+        lines.extend(here.filter(|facts| prints.contains(&name_print(record, &facts.name))).map(|facts| facts.line));
+    }
+    Ok(lines)
 }
 
 /// Keeps the facts of rows that an erasure has kept out.
@@ -45,9 +67,9 @@ pub async fn hold(device: &Device, all: Vec<Facts>) -> Outcome<()> {
     let erasures = device.erasures().await?;
     let work = device.rows(move |rows| {
         for facts in &all {
-            for entry in subjects(&erasures, facts) {
-                let key = fingerprint([&*entry.to_string(), &format!("{:?}", facts.source)]);
-                rows.put(&format!("{HELD}{key}"), &Held { entry: entry.clone(), facts: facts.clone() })?;
+            for held in subjects(&erasures, facts) {
+                let key = fingerprint([&*held.entry.to_string(), &format!("{:?}", facts.source)]);
+                rows.put(&format!("{HELD}{key}"), &held)?;
             }
         }
         Ok(())
@@ -64,9 +86,9 @@ pub async fn settle(device: &Device) -> Outcome<()> {
         return Ok(());
     }
     let (erased, mut settled) = (Erased::read(device).await?, BTreeSet::new());
-    for (key, Held { entry, facts }) in all {
+    for (key, Held { entry, has_had_the_name, facts }) in all {
         if !erased.hides(&entry) {
-            facts.put_on(device, &entry).await?;
+            facts.put_on(device, &entry, has_had_the_name).await?;
         } else if erased.destroys([&entry]).is_none() {
             continue;
         }

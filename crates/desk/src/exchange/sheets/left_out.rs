@@ -24,7 +24,7 @@ use crate::exchange::{BATCH, Import};
 use crate::fields::seen;
 use crate::imported::import_key;
 use crate::people::YEARS_OUT_FOR_A_STRANGER;
-use crate::problem::Outcome;
+use crate::problem::{Outcome, Problem};
 use crate::unread::{Clearing, Unread};
 
 /// What a row says that must outlast it, and of whom, as far as the row can be read.
@@ -36,6 +36,8 @@ pub struct Facts {
     pub(super) name: String,
     pub(super) age: String,
     pub(super) sex: String,
+    /// The place of a roster's row, in its comparable form.
+    pub(super) roster: Option<String>,
     pub(super) withholds: bool,
     pub(super) is_dead: bool,
     /// The code of its import, and what stands for its cells.
@@ -68,7 +70,7 @@ impl Facts {
         Self { line: row.line(), name, age, sex: rows::sex(row).into(), ..Self::default() }
     }
 
-    fn unread(&self) -> Unread {
+    pub(super) fn unread(&self) -> Unread {
         self.text.as_ref().map(|text| Unread::left_out(&self.import, self.line, self.source, text)).unwrap_or_default()
     }
 
@@ -152,16 +154,24 @@ impl Facts {
         ((!set.is_empty()).then(|| Request::Edit(view.id, Edit { set, seen, ..Edit::default() })), waiting)
     }
 
-    /// Writes these facts on that entry, if they are about it.
-    pub(super) async fn put_on(&self, device: &Device, id: &EntryId) -> Outcome<()> {
-        let entries = self.entries(device).await?;
+    /// Writes these facts on that entry, if it `has_had_the_name` or they prove to be about it.
+    pub(super) async fn put_on(&self, device: &Device, id: &EntryId, has_had_the_name: bool) -> Outcome<()> {
+        let entries = match has_had_the_name {
+            true => {
+                let view = device.read(id.record).await?.ok_or_else(Problem::no_answer)?;
+                Vec::from_iter(Entry::new(id.clone(), &view, device.now()).map(|entry| (entry, view)))
+            }
+            false => self.entries(device).await?,
+        };
         let edits = entries.iter().filter(|(entry, _)| entry.id == *id).filter_map(|it| self.edit(&it.0, &it.1).0);
         write(device, edits.collect()).await
     }
 }
 
+/// A stand-in is refused if it has been erased before, and that is no fault.
 async fn write(device: &Device, writes: Vec<Request>) -> Outcome<()> {
-    device.write_all(writes).await.into_iter().try_for_each(|written| written.map(drop))
+    let mut failures = device.write_all(writes).await.into_iter().filter_map(Result::err);
+    failures.find(|problem| !problem.is_erased()).map_or(Ok(()), Err)
 }
 
 /// Stands for what a PFIF element says, whatever its dates are and whether or not it has an id.
@@ -194,6 +204,7 @@ pub fn read(sheet: &Sheet, reader: &Reader, import: &Import) -> Vec<Facts> {
             Facts {
                 withholds,
                 is_dead,
+                roster: sheet.wants("left").then(|| comparable(row.text("place"))),
                 import: reader.import.clone(),
                 source: rows::source(row),
                 covers_later_entries: withholds || may_be_dead || !is_set_aside || is_alarming(&text),

@@ -45,6 +45,7 @@ use self::packed::Plan;
 pub use self::people::status_called;
 use self::rows::Rows;
 pub(super) use self::rows::{MAX_SHORT_NOTE_CHARS, is_withheld, is_yes_or_no};
+pub use self::stand_ins::is_spent;
 use self::stored::Mark;
 pub use self::stored::{IMPORTED, date_of_row};
 pub use self::twins::{Keyless, Twins};
@@ -152,7 +153,10 @@ pub(super) async fn import(import: &Import, subject: Subject, file: Bytes, optio
         Subject::Supplies => plan_entries(import, sheet, &reader, Kind::Supply, options, &mut plan).await?,
     };
     doubles::remark(import, repeats, &facts, &plan.lines(|fate| fate == Some(Fate::Added))).await?;
-    let perhaps_erased = plan.lines(|fate| fate == Some(Fate::PerhapsErased));
+    let (mut perhaps_erased, at_fault) =
+        (plan.lines(|fate| fate == Some(Fate::PerhapsErased)), plan.lines(|fate| fate.is_none()));
+    perhaps_erased
+        .extend(held::of_erased_guests(&import.device, facts.iter().filter(|it| at_fault.contains(&it.line))).await?);
     let unquoted =
         |it: &Facts| if perhaps_erased.contains(&it.line) { it.clone().without_its_text() } else { it.clone() };
     let (whole_facts, facts) = (&facts, Vec::from_iter(facts.iter().map(unquoted)));
@@ -169,8 +173,15 @@ pub(super) async fn import(import: &Import, subject: Subject, file: Bytes, optio
     if !is_dry {
         let imported = row_keys.into_iter().filter(|(line, _)| !left_out.contains(line) && !erased.contains(line));
         stand_ins::withdraw(&import.device, imported.map(|(_, key)| key).collect()).await?;
-        held::hold(&import.device, whole_facts.iter().filter(|it| erased.contains(&it.line)).cloned().collect())
-            .await?;
+        held::hold(
+            &import.device,
+            whole_facts
+                .iter()
+                .filter(|it| erased.contains(&it.line) || perhaps_erased.contains(&it.line))
+                .cloned()
+                .collect(),
+        )
+        .await?;
     }
     left_out::honour(import, &facts, &left_out, is_dry).await?.report(import);
     let progress = import.progress().clone();

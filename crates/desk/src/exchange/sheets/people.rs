@@ -57,6 +57,7 @@ pub struct Planned {
     /// Its `IMPORT_KEY`, the one that it has if its id is taken the other way, and the one that release 0.2.0 gave it.
     keys: Vec<EntryId>,
     /// The keys that it would have had with its time written more exactly or less, the likeliest first.
+    /// A row that is left out has here the keys that an answer about its status could have given it.
     respellings: Vec<EntryId>,
     id: String,
     name: String,
@@ -120,6 +121,16 @@ fn identity(row: Row, fields: &Fields, tag: &str, time: &str) -> String {
     age + &news + tag + &if is_vague { digest(fields, &DETAILS, line) } else { String::new() }
 }
 
+/// The keys that a row has with each status that an answer could give it.
+fn keys_if_answered(row: Row, digits: usize, now: i64) -> Vec<EntryId> {
+    let tag = if has_row_number(row, digits) { "" } else { row.text("id") };
+    let records =
+        STATUSES.iter().filter(|_| row.flaw().is_none()).filter_map(|(status, _)| record_as(row, status, now).ok());
+    records
+        .map(|(fields, _)| EntryId::imported_as(&key(&identity(row, &fields, tag, &time_as_written(row)), 0)))
+        .collect()
+}
+
 /// `literal` is `sheet.literal()`.
 pub fn plan<'a>(
     sheet: &'a Sheet,
@@ -138,7 +149,7 @@ pub fn plan<'a>(
                 return Planned {
                     decision: Decision::left_out(row.line(), reason),
                     keys: Vec::new(),
-                    respellings: Vec::new(),
+                    respellings: keys_if_answered(row, digits, now),
                     id: String::new(),
                     name: String::new(),
                     unread: Unread::default(),
@@ -327,6 +338,10 @@ fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), Str
     let status = status(row, now).map_err(|column| say!("exchange.unclear_status", cell = row.text(column)))?;
     let status =
         status.or_else(|| status_called(options.status.as_ref()?)).ok_or_else(|| say!("exchange.no_status"))?;
+    record_as(row, status, now)
+}
+
+fn record_as(row: Row, status: &'static str, now: i64) -> Result<(Fields, String), String> {
     let seen_at = match rows::recent_date(row, "seen").filter(|date| date.first <= now) {
         // Without it, old news would be shown as today's.
         None if !row.text("seen").is_empty() => return Err(say!("exchange.unclear_date", cell = row.text("seen"))),
@@ -391,6 +406,14 @@ pub async fn check(
     look_up(device, new.flat_map(|row| row.respellings.clone()).collect(), &mut imported).await?;
     for Planned { decision, keys, respellings, id, name, unread } in rows {
         let records = keys.iter().chain(&respellings).filter_map(|key| imported.get(key)).flatten();
+        if decision.fate.is_err() {
+            let mut is_erased = false;
+            for &record in records {
+                is_erased |= device.read_unless_erased(&record.into()).await.is_err_and(|problem| problem.is_erased());
+            }
+            checked.push(if is_erased { Decision { fate: Ok(Fate::Erased), ..decision } } else { decision });
+            continue;
+        }
         let unclaimed = records.copied().find(|record| !claimed.contains(record));
         let view = match unclaimed {
             Some(record) => match device.read_unless_erased(&record.into()).await {
