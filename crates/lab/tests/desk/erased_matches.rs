@@ -130,7 +130,7 @@ fn a_death_and_a_mark_that_are_imported_during_an_erasure_count_once_it_is_undon
     };
     north.imports("rosters", rows("", ""), &[]);
     // The next list still has the age that staff have corrected.
-    north.form(north.guest(NAME, "")).send("/edit", &[("age", "85")]);
+    north.page(&format!("/records/{}/edit", north.guest(NAME, ""))).send("/edit", &[("age", "85")]);
     let erasures = [NAME, "Ana Ruiz", "Bo Chen"].map(|name| north.erase_only(north.guest(name, "")));
     assert_eq!(north.imports("rosters", rows("dead", "yes"), &[])["erased"], 3);
     assert_eq!(north.hits(NAME) + north.hits("Ana Ruiz"), 0);

@@ -405,16 +405,17 @@ pub async fn check(
     let new = rows.iter().filter(|row| !row.keys.iter().any(|key| imported.contains_key(key)));
     look_up(device, new.flat_map(|row| row.respellings.clone()).collect(), &mut imported).await?;
     for Planned { decision, keys, respellings, id, name, unread } in rows {
-        let records = keys.iter().chain(&respellings).filter_map(|key| imported.get(key)).flatten();
+        let records =
+            Vec::from_iter(keys.iter().chain(&respellings).filter_map(|key| imported.get(key)).flatten().copied());
         if decision.fate.is_err() {
             let mut is_erased = false;
-            for &record in records {
+            for record in records {
                 is_erased |= device.read_unless_erased(&record.into()).await.is_err_and(|problem| problem.is_erased());
             }
             checked.push(if is_erased { Decision { fate: Ok(Fate::Erased), ..decision } } else { decision });
             continue;
         }
-        let unclaimed = records.copied().find(|record| !claimed.contains(record));
+        let unclaimed = records.into_iter().find(|record| !claimed.contains(record));
         let view = match unclaimed {
             Some(record) => match device.read_unless_erased(&record.into()).await {
                 Err(problem) if problem.is_erased() => {
