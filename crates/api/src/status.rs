@@ -34,6 +34,9 @@ pub struct Status {
     /// What keeps a thief from reading its data folder. A simulated device has no folder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub protection: Option<Protection>,
+    /// In words: its keystore has failed, or it needs a password and has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_trouble: Option<String>,
     /// The newest wire version that it speaks.
     #[serde(default)]
     pub wire_version: u8,
@@ -84,8 +87,8 @@ pub struct Status {
     /// out of these counts: the new write is counted instead, on the device that made it.
     pub uncustodied: u64,
     pub oldest_uncustodied_s: Option<u64>,
-    /// Those of them that no other disk has whole, because no neighbour is in range or has room. They would be lost
-    /// with this device.
+    /// Those of them that no other disk is known to have whole, as when no neighbour is in range or has room. They may be
+    /// lost with this device.
     #[serde(default)]
     pub only_here: u64,
     /// This device's writes that are not yet lasting.

@@ -56,7 +56,7 @@ fn check_upgrade(old_format: u8, devices: [(&str, [&str; 2]); 2]) {
         site.run(device, "sighting 'Ife Okoro'");
         assert!(site.finds(device, "Ana Ruiz") && !site.log(device).contains("repaired"));
         site.signal(device, "TERM");
-        assert_eq!(format(), 15);
+        assert_eq!(format(), 16);
     }
 }
 
@@ -190,6 +190,19 @@ fn a_device_whose_drive_is_full_hands_its_writes_on() {
     limit_files(&pid, rlimit::INFINITY);
     until("the write arrives", || site.finds("desk", "Ana Ruiz"));
     assert!(has_arrived, "the write stayed on the full drive");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn writes_that_a_full_drive_refused_are_still_counted_once_it_has_room() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    let pid = serve_limited(&mut site, "desk", "unlimited");
+    site.run("desk", "sighting 'Ana Ruiz'");
+    limit_files(&pid, 12_288);
+    (0..2).for_each(|_| site.refuses("desk", "sighting 'Bo Chen'", "the disk is full"));
+    limit_files(&pid, rlimit::INFINITY);
+    until("the shelter takes writes", || site.json("desk", "status")["duty"] != "read_only");
+    assert_eq!(site.json("desk", "status")["refused_writes"], 2);
 }
 
 #[cfg(target_os = "linux")]

@@ -103,6 +103,15 @@ fn a_listed_death_says_where_the_body_now_is() {
 }
 
 #[test]
+fn the_missing_list_says_when_a_linked_entry_is_not_on_the_device() {
+    let (north, south) = Laptop::two_camps();
+    let (report, says_so) = (north.reports(), || north.page("/missing").text().contains("not on this device"));
+    assert!(!says_so());
+    link(&north, report, south.sees("", "dead", "Morgue", &[]));
+    assert!(says_so());
+}
+
+#[test]
 fn a_day_means_the_same_hours_in_every_time_zone() {
     let (mut laptop, day) = (Laptop::start(), days_ago(3));
     laptop.set_time_zone("<+06>-6");
@@ -177,4 +186,25 @@ fn a_stocktake_that_has_lost_its_seconds_is_not_a_new_one() {
     laptop.edit(rice, json!({ "add": { "quantity": -10 } }));
     count("14:30");
     assert_eq!(laptop.values(rice, "quantity"), [90]);
+}
+
+#[test]
+#[should_panic(expected = "she was added again")]
+fn known_bug_a_living_person_whom_release_0_3_0_imported_is_known_again_without_the_seconds() {
+    let laptop = Laptop::start();
+    let fields = json!({
+        "name": "Ana Ruiz", "age": 30, "status": "alive", "place": "Mill", "camp": "", "seen_at": "2026-03-14T14:30:15Z",
+        "pfif/key": "3f2bcff4bceff65177e32f9e",
+    });
+    laptop.create(Kind::Sighting, fields);
+    let add = |time| {
+        import(
+            &laptop,
+            "people",
+            &format!("name,age,status,place,seen\nAna Ruiz,30,alive,Mill,2026-03-14 {time} UTC\n"),
+        );
+        records(&laptop, "sighting").len()
+    };
+    assert_eq!(add("14:30:15"), 1);
+    assert_eq!(add("14:30"), 1, "she was added again");
 }

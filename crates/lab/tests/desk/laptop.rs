@@ -225,8 +225,8 @@ impl Laptop {
     /// Does to the stopped laptop's store what a repair does when damage cannot be mended.
     pub fn salvage(&self) {
         let settings = self.store_settings();
-        let me = Folder::open(self.folder()).unwrap().enrolment().unwrap().certificate.claims;
-        let tables = floodline_replica::tables_to_salvage(me.role);
+        let me = Folder::open(self.folder()).unwrap().enrolment().unwrap();
+        let tables = floodline_replica::tables_to_salvage(me.certificate.claims.role);
         // As if nothing were known of what the damage took.
         floodline_store::repair(&self.folder(), settings, &tables, |disk, _| {
             floodline_replica::salvage(disk, &me, &Default::default())
@@ -254,6 +254,15 @@ impl Laptop {
         let api = self.url.trim_start_matches("http://").to_owned();
         until("the port is free", || TcpStream::connect(&api).is_err());
         self.serve(&api);
+    }
+
+    /// For a laptop that asks for a password at each start.
+    pub fn start_locked(&mut self) {
+        self.kill();
+        let api = self.url.trim_start_matches("http://").to_owned();
+        until("the port is free", || TcpStream::connect(&api).is_err());
+        self.process = Some(self.command(&["serve", "--log", "error"]).stdin(Stdio::null()).spawn().unwrap());
+        until("the laptop serves", || TcpStream::connect(&api).is_ok());
     }
 
     /// With this line in its `floodline.toml`, and no peers.

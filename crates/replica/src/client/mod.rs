@@ -9,6 +9,7 @@ mod forgotten;
 mod gathered;
 #[cfg(test)]
 mod hidden_write_tests;
+mod hidden_writes;
 mod history;
 mod last_copy;
 pub(crate) mod marks;
@@ -21,6 +22,7 @@ mod pending;
 mod read;
 mod retries;
 pub(crate) mod rewritten;
+mod ring;
 mod sent_for;
 mod session;
 mod shown;
@@ -30,11 +32,13 @@ mod status;
 #[cfg(test)]
 mod stocktake_tests;
 mod stranded;
+mod told;
 pub(crate) mod unread;
 mod values;
 mod view;
 mod write;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use floodline_api::{HeldBack, MAX_LINKS_ASKED, Refusal, Reply, Request, Response, Session, Stage};
@@ -44,6 +48,7 @@ use rand_chacha::rand_core::RngCore;
 
 pub(crate) use self::carrying_on::Loss;
 use self::gathered::Gathered;
+use self::hidden_writes::HiddenWrites;
 pub(crate) use self::history::History;
 use self::history::{Recorder, Viewpoint};
 use self::paging::Paging;
@@ -55,7 +60,7 @@ pub(crate) use self::shown::Known;
 use self::shown_copies::ShownCopies;
 pub(crate) use self::sights::Moment;
 pub(crate) use self::status::Tally;
-pub(crate) use self::stranded::{StrandedWrites, screened};
+pub(crate) use self::stranded::StrandedWrites;
 use self::unread::unread;
 pub(crate) use self::view::Presenter;
 use crate::custody::Standing;
@@ -63,9 +68,10 @@ use crate::encounters::overview::Sources;
 use crate::encounters::positions::Positions;
 use crate::erasure::{Clerk, Screen};
 use crate::gossip::state::Topic;
+use crate::hub::questions::sources_of;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
-use crate::member::{Cache, ReleasedSubjects, Settled, recovery};
+use crate::member::{Cache, ReleasedSubjects, Settled, Subjects, recovery};
 use crate::repair::restored_writes;
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
@@ -95,11 +101,13 @@ pub(crate) struct Clients {
     /// What came with the hub's answer that is being dealt with.
     pub held_back_at_hub: Option<HeldBack>,
     paging: Paging,
+    pub subjects: RefCell<Subjects>,
     news: news::RecentNews,
 }
 
 struct Pending {
     request: Request,
+    is_screened: bool,
     token: Option<Token>,
     deadline: Millis,
     /// The hub was told not to send the record, since the cache had it.
@@ -113,6 +121,7 @@ impl Replica {
             frontier: self.local().frontier().clone(),
             written: &self.outbox.write_cursor.written,
             cache: self.has_cache().then_some(&self.cache),
+            log: Some(&*self.log).filter(|log| !self.has_cache() || log.meets(&self.cache.cut.frontier)),
             run: (!self.is_read_only).then_some(self.writer),
             now: self.cx.now,
         };
@@ -137,6 +146,10 @@ impl Replica {
     pub(crate) fn take_request(&mut self, request: Request, session: Option<&Session>) -> Ticket {
         self.clients.last_ticket += 1;
         let number = self.clients.last_ticket;
+        let (request, is_screened) = match request {
+            Request::Unscreened(request) => (*request, false),
+            request => (request, true),
+        };
         let token = session
             .filter(|session| !session.0.is_empty())
             .map(|session| Token::parse(session, &self.enrolment.secret))
@@ -155,9 +168,10 @@ impl Replica {
         });
         match admitted {
             Ok(token) => {
-                self.clients
-                    .pending
-                    .insert(number, Pending { request, token, deadline: self.cx.now + PATIENCE, was_kept: None });
+                self.clients.pending.insert(
+                    number,
+                    Pending { request, is_screened, token, deadline: self.cx.now + PATIENCE, was_kept: None },
+                );
                 self.pursue(number);
             }
             Err(refusal) => {
@@ -318,7 +332,9 @@ impl Replica {
     }
 
     fn respond(&mut self, number: u64, answer: Answer) {
-        let Some(Pending { mut request, token, .. }) = self.clients.pending.remove(&number) else { return };
+        let Some(Pending { mut request, is_screened, token, .. }) = self.clients.pending.remove(&number) else {
+            return;
+        };
         if self.clients.pending.is_empty() {
             self.cx.timers.cancel(Timer::Requests);
         }
@@ -334,8 +350,13 @@ impl Replica {
         let fetch = matches!(request, Request::Fetch(_));
         let shown_copies = self.local().shown_copies_in(&answer);
         token.iter().filter(|_| !behind).for_each(|token| self.inherit(token, number));
-        let is_written_again = self.stranded().restore_hidden_part(&mut request);
-        let preempted = Screen(&self.membership.erasures).preempt(&request).filter(|_| !is_written_again);
+        let presenter = self.presenter();
+        let mut screen = Screen::new(&presenter, is_screened);
+        let preempted = match HiddenWrites::new(self.stranded(), &mut screen).complete(&mut request) {
+            Ok(true) => None,
+            Ok(false) => screen.preempt(&request),
+            Err(refusal) => Some(Err(refusal)),
+        };
         let result = match request {
             _ if let Some(result) = preempted => result,
             Request::Erasures => Ok(Reply::Erasures(Clerk(self.presenter()).list())),
@@ -345,8 +366,10 @@ impl Replica {
             Request::Overview => {
                 let news =
                     news::News::new(&self.membership, self.cx.wall, &view::heard(&self.log, &self.cache)).by_camp();
+                let around = crate::encounters::surroundings!(self);
+                let own = self.encounters.look_at_camp(&self.cx, &self.links, around);
                 let Self { membership, districts, gossip, log, .. } = &*self;
-                let sources = Sources { membership, districts, gossip, log, news, wall: self.cx.wall };
+                let sources = Sources { membership, districts, gossip, log, news, own, wall: self.cx.wall };
                 Ok(Reply::Overview(self.encounters.overview(self.cx.now, &sources)))
             }
             Request::Locate(locate) => {
@@ -356,8 +379,14 @@ impl Replica {
                 })
             }
             // A client that made those writes finds the device behind for good.
-            Request::Stranded { from } => Ok(Reply::Stranded(self.stranded().list(from))),
-            Request::HeldBack { from } => self.stranded().list_held_back(from).map(Reply::Stranded),
+            Request::Stranded { from } | Request::HeldBack { from } => {
+                let (stranded, presenter) = (self.stranded(), self.presenter());
+                let is_own = matches!(request, Request::Stranded { .. });
+                let page = if is_own { Ok(stranded.list(from)) } else { stranded.list_held_back(from) };
+                page.map(|page| {
+                    Reply::Stranded(HiddenWrites::new(stranded, &mut Screen::new(&presenter, true)).screen(page))
+                })
+            }
             // A ruling shows nothing and depends on nothing, and it is after a flood that one is needed.
             Request::DeclareLost(device) => self.declare(device, false),
             Request::Revoke(device) => self.declare(device, true),
@@ -384,8 +413,10 @@ impl Replica {
             Request::Changes(follow) => self.changes(&follow).map(Reply::Changes),
             Request::List(list) => self.list(&list, answer).map(Reply::Listing),
             Request::Links(entries) => {
-                if let Answer::Links(_, sources) = &answer {
-                    self.recorder().note_updates(Some(sources.iter().copied()));
+                if let Answer::Links(links, sources) = &answer {
+                    // A shelter has answered itself.
+                    let own = (!self.has_cache()).then(|| sources_of(&*self.cx.disk, &self.log, links));
+                    self.recorder().note_updates(Some(sources.iter().copied().chain(own.into_iter().flatten())));
                 }
                 let mut links = self.local().links(&entries, answer);
                 links.cut_short |= self.withholding().is_rolled_back();
@@ -402,8 +433,12 @@ impl Replica {
                 }
                 self.stage(update).map(Reply::Stage)
             }
-            Request::Release(record) => self.release(record, &answer),
+            Request::Release(record) => {
+                self.clients.subjects.borrow_mut().review(self.local());
+                self.release(record, &answer).inspect(|_| self.release_due())
+            }
             Request::CarryOn => self.carry_on(),
+            Request::Unscreened(_) => Err(Refusal::Invalid("only a plain request can be unscreened".into())),
             Request::Erasure(ruling) => {
                 let nonce = self.cx.rng.next_u64();
                 Clerk(self.presenter()).rule(&self.enrolment.secret, nonce, ruling).and_then(|(id, step)| {
@@ -412,7 +447,7 @@ impl Replica {
                 })
             }
         };
-        let result = result.map(|reply| Screen(&self.membership.erasures).reply(asked, reply));
+        let result = result.map(|reply| Screen::new(&self.presenter(), is_screened).reply(asked, reply));
         if let Ok(reply) = &result {
             for record in self.clients.shown_copies.note_shown(&mut self.cx, &mut self.cache, shown_copies, reply) {
                 self.recorder().note_unkept(record);
@@ -453,6 +488,7 @@ impl Replica {
         }
     }
 
+    /// `Subjects::review` must have been called since the cache last gained a record.
     pub(crate) fn release(&mut self, record: RecordId, answer: &Answer) -> Result<Reply, Refusal> {
         if self.local().may_have_forgotten_writes_to(record) && !matches!(answer, Answer::Custodied) {
             return Err(Refusal::NotCustodied);
@@ -469,8 +505,7 @@ impl Replica {
             self.releases.add(&mut *self.cx.disk, record, last_write.id);
             return Ok(Reply::Done);
         }
-        let is_about_it = |id| self.local().own_copy(id).is_some_and(|copy| copy.subject() == Some(record));
-        if self.cache.records().any(is_about_it) {
+        if self.clients.subjects.borrow().has(self.local(), record) {
             // Its summary must stay visible for as long as that record is.
             Cache::drop_bodies(&mut *self.cx.disk, record);
             ReleasedSubjects::add(&mut *self.cx.disk, record);
@@ -483,23 +518,18 @@ impl Replica {
             if self.cache.give_up(&mut self.cx, record) {
                 self.cache.return_overdue_leases(self.budget(), &mut self.cx, self.room, &mut self.links);
             }
-            if let Some(subject) = subject.filter(|&subject| self.cache.owns(subject))
-                && (ReleasedSubjects::remove(&mut *self.cx.disk, subject)
-                    || (self.cache.keeps(subject) && !self.local().may_have_written_to(subject)))
-                && let Err(refusal) = self.release(subject, &Answer::Custodied)
-            {
-                tracing::warn!(%subject, "a record that was released is still kept: {refusal}");
+            if let Some(subject) = subject.filter(|&subject| self.cache.owns(subject)) {
+                self.releases.note_freed(&mut *self.cx.disk, subject);
             }
-        } else if self.local().own_copy(record).is_none() && !self.has_known(record) {
+        } else if self.local().own_copy(record).is_none()
+            // Releasing a record a second time is no mistake.
+            && !self.outbox.write_cursor.written.has(record)
+            && !self.history.may_have_shown(&*self.cx.disk, record)
+        {
             return Err(Refusal::Invalid(format!("this device keeps no record {record}: check the id")));
         }
         self.recovery.note_released(&mut self.cx, record);
         Ok(Reply::Done)
-    }
-
-    /// Whether this device made or has shown the record, so that releasing it a second time is no mistake.
-    fn has_known(&self, record: RecordId) -> bool {
-        self.outbox.write_cursor.written.has(record) || self.history.may_have_shown(&*self.cx.disk, record)
     }
 
     /// What a client saw before the device lost its disk, the device has shown too, and its next write depends on.

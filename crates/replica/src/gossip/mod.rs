@@ -145,8 +145,8 @@ impl Replica {
             Err(Fault::UnknownSigner) => return Ok(()),
             verdict => verdict?,
         };
-        if let Some(exchange) = self.exchanges.get_mut(&from) {
-            exchange.has_new_asks |= exchange.bond == Bond::Thin && topic == Topic::Asks;
+        if let Some(exchange) = self.exchanges.get_mut(&from).filter(|_| topic == Topic::Asks) {
+            exchange.note_new_ask();
         }
         if topic.is_an_undone_confirmation(&self.membership) {
             return Ok(());
@@ -382,11 +382,9 @@ impl Replica {
         let outdated = self.gossip.on(Topic::Enrolled).filter(|it| theirs.get(&it.pin) > Some(&it.version));
         outdated.cloned().collect::<Vec<_>>().into_iter().for_each(|notice| self.send(id, Message::Notice(notice)));
         if let Some(peer) = self.links.get_mut(&id).and_then(|link| link.peer.as_mut()) {
-            if peer.role != floodline_fleet::Role::Handheld
-                && !self.membership.is_lost(peer.device)
-                && !self.is_read_only
-            {
-                crate::leaving::word_from_peers::confirm_rulings(&mut *self.cx.disk, &theirs, self.me.device);
+            if !self.is_read_only {
+                let (disk, me) = (&mut *self.cx.disk, self.me.device);
+                crate::leaving::word_from_peers::confirm_rulings(disk, &self.membership, me, peer.device, &theirs);
             }
             peer.membership_versions = Some(theirs);
             self.hub.relay.review_soon(&mut self.cx);

@@ -31,8 +31,9 @@ pub(crate) use self::leases::FIRM_LEASES;
 pub(crate) use self::local_view::LocalView;
 pub(crate) use self::outbox::Outbox;
 pub(crate) use self::outdated::Outdated;
+pub(crate) use self::parity::Parity;
 pub(crate) use self::recovery::{BODIES_A_REQUEST, Recovery};
-pub(crate) use self::releases::{PendingReleases, ReleasedSubjects};
+pub(crate) use self::releases::{PendingReleases, ReleasedSubjects, Subjects};
 pub(crate) use self::rescue::{Rescue, with_subjects};
 pub(crate) use self::settled::Settled;
 pub(crate) use self::spares::Spares;
@@ -95,6 +96,10 @@ impl Replica {
             if hub != LOCAL && !self.is_read_only && self.cache.with_leases().next().is_some() {
                 crate::leaving::word_from_peers::set_awaits_refresh(&mut *self.cx.disk, true);
             }
+            // The last hub may have been looking for these, but it knew of the need only while the link lasted.
+            for subject in self.cache.missing_subjects(&*self.cx.disk) {
+                self.send(hub, ToHub::Watch(subject));
+            }
             remerge::ask_for_mended_copies(&mut self.cx, &self.cache, &mut self.links);
         }
         self.subscribed = true;
@@ -138,12 +143,6 @@ impl Replica {
             .chunks(AWAITED_A_MESSAGE)
             .for_each(|part| self.links.tell_hub(&mut self.cx, ToHub::Await(part.to_vec())));
         self.has_long_outbox = writes.len() == MAX_AWAITED;
-    }
-
-    pub(crate) fn await_the_rest(&mut self) {
-        if self.has_long_outbox {
-            self.await_again();
-        }
     }
 
     pub(crate) fn hand_in(&mut self) {
@@ -295,6 +294,7 @@ impl Replica {
     /// Takes in the copies that came with an answer, the most wanted first. They are exact as of the cache's cut.
     pub(crate) fn borrow(&mut self, answer: u64, copies: Vec<(RecordId, &Record)>) {
         let (mut declined, mut changed, mut share) = (Vec::new(), false, leases::firm_bytes(&*self.cx.disk));
+        let mut set_aside = 0;
         // A record that was edited blind comes last. Its copy is kept for good, and may not be shown without its subject.
         let is_blind = |id| self.cache.pinning(id).is_some_and(|pinning| !pinning.follows());
         let (blind, others): (Vec<_>, Vec<_>) = copies.iter().copied().partition(|&(id, _)| is_blind(id));
@@ -309,8 +309,12 @@ impl Replica {
             let growth = Cache::growth(&*self.cx.disk, id, record);
             // A page of large records is not worth letting anything else go.
             let is_modest = growth <= share || copies.len() <= 2;
-            let kept_for_good = pinning.map_or(0, |_| self.cache.others_part(record, growth));
-            let needed = growth + self.cache.room_for_own_writes(&*self.cx.disk, kept_for_good);
+            // A lease counts too. An edit would make it permanent, and could not then be refused for that.
+            let of_others = self.cache.others_part(record, growth);
+            if set_aside == 0 {
+                set_aside = self.cache.room_for_own_writes(&*self.cx.disk, of_others);
+            }
+            let needed = growth + if of_others > 0 { set_aside } else { 0 };
             if self.subscribed && self.make_room_for(if is_modest { Use::Refresh } else { Use::Spare }, needed) {
                 self.cache.replace(
                     &mut *self.cx.disk,
