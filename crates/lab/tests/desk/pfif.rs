@@ -814,3 +814,72 @@ fn a_withdrawal_outlasts_the_revocation_of_the_shelter_that_imported_it() {
     north.says(&["revoke", "south", "--yes", "--undo-since", "always"]);
     assert!(north.lists_as_missing("Ana Ruiz"), "a thief's withdrawal cannot be undone");
 }
+
+fn is_at_the_mill(laptop: &Laptop, name: &str) -> bool {
+    laptop.kiosk(name).contains("Mill")
+}
+
+fn at_the_mill(name: &str) -> Value {
+    json!({ "name": name, "age": 34, "status": "alive", "place": "Mill" })
+}
+
+#[test]
+fn an_erasure_withdraws_a_person_from_an_importer_and_its_undo_brings_them_back() {
+    let (here, there) = (Laptop::start(), Laptop::start());
+    let seen = here.create(Kind::Sighting, at_the_mill("Kathy Walsh"));
+    let before = export(&here);
+    load_file(&there, &before);
+    assert!(is_at_the_mill(&there, "Kathy Walsh"));
+    let erasure = here.erase_only(seen);
+    let erased = export(&here);
+    assert!(erased.contains(&seen.to_string()) && !tells_of(&erased, &seen.to_string()), "{erased}");
+    for file in [&erased, &before] {
+        load_file(&there, file);
+        assert!(!is_at_the_mill(&there, "Kathy Walsh"));
+    }
+    here.undo_erasure(&erasure);
+    load_file(&there, &export(&here));
+    assert!(is_at_the_mill(&there, "Kathy Walsh"));
+    here.make_final(&here.erase_only(seen));
+    load_file(&there, &export(&here));
+    assert!(!is_at_the_mill(&there, "Kathy Walsh"));
+}
+
+#[test]
+fn an_earlier_export_does_not_undo_a_placeholder_that_no_write_has_caused() {
+    let (here, there) = (Laptop::start(), Laptop::start());
+    here.create(Kind::Sighting, at_the_mill("Kathy Walsh"));
+    let before = export(&here);
+    load_file(&there, &before);
+    let card = [("form", "safe"), ("name", "Kathy Walsh"), ("place", "Church"), ("withheld", "yes")];
+    crate::plain::agent().post(format!("{}/visit", here.url)).header("origin", &here.url).send_form(card).unwrap();
+    for file in [export(&here), before] {
+        load_file(&there, &file);
+        assert!(!is_at_the_mill(&there, "Kathy Walsh"));
+    }
+}
+
+#[test]
+fn a_sighting_that_went_out_ahead_of_its_report_is_withdrawn_by_a_mark() {
+    let ((mut north, mut south), there) = (Laptop::two_camps(), Laptop::start());
+    north.exchange_with(&south);
+    let report = std::cell::Cell::default();
+    Laptop::apart(
+        [&mut north, &mut south],
+        |north| report.set(north.create(Kind::Person, json!({ "name": "Kathy Walsh", "status": "missing" }))),
+        |south| {
+            south.create_about(report.get(), at_the_mill("Kathy Walsh"));
+            load_file(&there, &export(south));
+        },
+    );
+    assert!(is_at_the_mill(&there, "Kathy Walsh"));
+    south.edit(report.get(), json!({ "set": { "withheld": true } }));
+    load_file(&there, &export(&south));
+    assert!(!is_at_the_mill(&there, "Kathy Walsh"));
+}
+
+#[test]
+fn the_feed_refuses_to_be_paged() {
+    let laptop = Laptop::start();
+    assert_eq!(laptop.page("/exchange/people?min_entry_date=1970-01-01T00:00:00Z&skip=2").status, 422);
+}

@@ -354,6 +354,8 @@ impl Replica {
         let mut screen = Screen::new(&presenter, is_screened);
         let preempted = match HiddenWrites::new(self.stranded(), &mut screen).complete(&mut request) {
             Ok(true) => None,
+            // A write that was made before an erasure stands, and its retry must say so.
+            Ok(false) if retries::Retries::is_a_retry(&*self.cx.disk, &request) => None,
             Ok(false) => screen.preempt(&request),
             Err(refusal) => Some(Err(refusal)),
         };

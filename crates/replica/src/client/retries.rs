@@ -169,6 +169,16 @@ impl Retries {
         Ok(Self::decode_answer(disk, &row, &answer))
     }
 
+    /// Whether the request is a write whose key has made one already.
+    pub fn is_a_retry(disk: &dyn Disk, request: &floodline_api::Request) -> bool {
+        let key = match request {
+            floodline_api::Request::Create(create) => &create.key,
+            floodline_api::Request::Edit(_, edit) => &edit.key,
+            _ => &None,
+        };
+        key.as_ref().is_some_and(|key| disk.get(Table::Retries, &Self::row(key)).is_some())
+    }
+
     /// Nothing if a key that is not in the ring has certainly never been.
     fn refusal_if_old(disk: &dyn Disk, key: &str) -> Option<Refusal> {
         if Self::is_retired(disk, key) {

@@ -180,3 +180,14 @@ fn a_follower_of_the_feed_is_told_once_of_an_erasure_and_of_its_undoing() {
     bed.undo(NORTH, id).unwrap();
     assert_eq!(next_page(&mut bed), (vec![ana], vec![]));
 }
+
+#[test]
+fn a_write_that_was_made_before_an_erasure_is_answered_as_before_when_it_is_sent_again() {
+    let mut bed = valley();
+    let ana = bed.create(NORTH, json!({"name": "Ana Ruiz"}));
+    let edit = |key: &str| Request::Edit(ana, serde_json::from_value(json!({"set": {"age": 4}, "key": key})).unwrap());
+    let first = bed.ask(NORTH, edit("first"));
+    bed.erase(NORTH, &[ana.into()]);
+    assert_eq!(bed.try_to_ask(NORTH, edit("first")), Ok(first));
+    assert_eq!(bed.try_to_ask(NORTH, edit("second")), Err(Refusal::Erased));
+}
