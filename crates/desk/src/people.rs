@@ -259,7 +259,7 @@ impl Graph {
         self.current(id).or_else(|| self.known(id).filter(joins))
     }
 
-    fn tied_to(&self, id: &EntryId) -> impl Iterator<Item = &EntryId> {
+    pub fn tied_to(&self, id: &EntryId) -> impl Iterator<Item = &EntryId> {
         self.neighbours.get(id).into_iter().flatten()
     }
 

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{
-    Age, Coverage, Found, Hit, Reading, RecordId, RecordView, Scope, Search, UpdateId, ValueView, VersionView,
+    Coverage, Found, Hit, Reading, RecordId, RecordView, Scope, Search, UpdateId, ValueView, VersionView,
 };
 
 use crate::store::{Update, id_of};
@@ -75,25 +75,10 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
         }]
     };
     RecordView {
-        clock_doubts: Default::default(),
-        camp: None,
         id,
         kind: create.kind,
-        about: None,
         version: VersionView { updates: 1, digest: 0 },
-        age: Age { seconds: 0, at: 0, clock_suspect: false },
-        news_age_s: None,
-        news_from: None,
-        copy_of: None,
         fields: create.set.iter().map(|(field, value)| (field.clone(), shown(value.clone()))).collect(),
-        withheld: Default::default(),
-        left_as: Default::default(),
-        erased: Default::default(),
-        departed: Default::default(),
-        created_again: Vec::new(),
-        outdated: false,
-        revoked: false,
-        pending: Vec::new(),
-        pending_values: Default::default(),
+        ..RecordView::default()
     }
 }

@@ -4,11 +4,11 @@
 //! A reader of PFIF goes by the dates of notes, so the latest news is dated last, and accounts whose order is not known
 //! share a date. An id is made of an entry and the person that it is filed under, and never changes. What a verdict
 //! has undone is withdrawn under the id that it had, since it may have been exported before. So is anybody who has
-//! expired or is withheld, by a placeholder that has only their id.
+//! expired, is withheld or is erased, by a placeholder that has only their id.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{ALIAS, IMPORT_KEY, Kind, RecordId, RecordView, ValueView};
+use floodline_api::{ALIAS, Erasure, IMPORT_KEY, Kind, RecordId, RecordView, ValueView};
 use floodline_fleet::Role;
 
 use super::download::{Download, Lack};
@@ -19,6 +19,7 @@ use super::pfif::{
 use crate::age::Age;
 use crate::device::Device;
 use crate::entry::{CHECKED_OUT, DISPUTED, EXPIRES, Entry, EntryId, OR, Source, TOLD_BY, instant, rfc_3339};
+use crate::erased::Erased;
 use crate::fields::{field, text};
 use crate::ids::fingerprint;
 use crate::imported::{Edition, FOREIGN_PERSON, FOREIGN_REST, Version, imports_of, is_as_imported};
@@ -26,7 +27,7 @@ use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::Screen;
 use crate::problem::{Outcome, Problem};
-use crate::screened::Texts;
+use crate::screened::{Screened, Texts};
 use crate::unread::Wait;
 use crate::words::term;
 
@@ -40,6 +41,7 @@ pub async fn export(device: &Device, download: &mut Download, mut feed: Option<R
     let (now, mut screen, mut gaps) = (device.now(), Screen::open(device).await?.passing_on(Wait::Prose), Vec::new());
     // Links can change while this runs, so it keeps track of what it has written, and of whom it has counted.
     let (mut written, mut withheld, mut withdrawn) = (BTreeSet::<RecordId>::new(), BTreeSet::new(), BTreeSet::new());
+    let erasures = ErasureActs::of(&device.erasures().await?);
     download.begin_with(HEAD.into());
     for kind in [Kind::Person, Kind::Sighting] {
         let mut records = device.every(kind);
@@ -54,8 +56,17 @@ pub async fn export(device: &Device, download: &mut Download, mut feed: Option<R
                 if written.contains(&entry.id.record) {
                     continue;
                 } else if let Some(person) = person.take_if(|_| public.contains(&entry.id)) {
-                    let dossier = Dossier::gather(device, &mut graph, &mut screen, &page, person, now).await?;
-                    elements = dossier.elements(&written, download);
+                    let dossier = Dossier::gather(device, &mut graph, &mut screen, &erasures, &page, person).await?;
+                    // A person comes whole. One who has gained an entry during this run differs at the next, and comes then.
+                    if feed.is_none()
+                        || dossier
+                            .person
+                            .entries
+                            .iter()
+                            .all(|it| it.id.guest.is_some() || !written.contains(&it.id.record))
+                    {
+                        elements = dossier.elements(&written, download);
+                    }
                     names.extend(dossier.person.entries.iter().flat_map(|entry| entry.names.clone()));
                     written.extend(dossier.person.entries.iter().map(|entry| entry.id.record));
                 } else if screen.is_waiting(&entry.id) {
@@ -67,29 +78,30 @@ pub async fn export(device: &Device, download: &mut Download, mut feed: Option<R
                         withheld.extend(person.entries.into_iter().map(|entry| entry.id));
                         download.withheld(1);
                     }
-                    if may_have_gone_out_as_a_person(&graph, &entry) {
+                    if may_have_gone_out_as_a_person(&graph, &entry, &page[&entry.id.record]) {
                         let alone = Person::new(vec![entry], now);
-                        let dossier = Dossier::gather(device, &mut graph, &mut screen, &page, alone, now).await?;
+                        let dossier = Dossier::gather(device, &mut graph, &mut screen, &erasures, &page, alone).await?;
                         let is_new = |it: &Element| withdrawn.insert(it.get("person_record_id").to_owned());
                         elements.extend(dossier.placeholder(download).filter(is_new));
                     }
                 }
-                let mut elements = screen.redact(device, &mut graph, elements, &names).await?;
-                if let Some(feed) = feed.as_mut().filter(|_| !elements.is_empty()) {
-                    elements = elements.map(|elements| feed.date(elements));
-                }
-                if !elements.is_empty() {
-                    let sent = download.write(elements.map(|all| all.into_iter().map(Element::into_xml).collect()));
-                    match feed {
-                        Some(_) => {
-                            tokio::time::timeout(FOLLOWERS_PATIENCE, sent).await.map_err(|_| Problem::no_answer())??
-                        }
-                        None => sent.await?,
-                    }
-                }
+                send(download, &mut feed, screen.redact(device, &mut graph, elements, &names).await?).await?;
             }
         }
         gaps.push(records.gaps);
+    }
+    // No list has an erased entry, but an earlier export may have had it.
+    let mut graph = Graph::new(now);
+    for id in &erasures.hidden {
+        graph.look_up(device, [id.clone()].into()).await?;
+        let Some(entry) = graph.known(id).filter(|it| it.is_erased && !gives_way(&graph, it)).cloned() else {
+            continue;
+        };
+        let alone = Person::new(vec![entry], now);
+        let dossier = Dossier::gather(device, &mut graph, &mut screen, &erasures, &BTreeMap::new(), alone).await?;
+        let is_new = |it: &Element| withdrawn.insert(it.get("person_record_id").to_owned());
+        let elements = Vec::from_iter(dossier.placeholder(download).filter(is_new));
+        send(download, &mut feed, screen.redact(device, &mut graph, elements, &[]).await?).await?;
     }
     if let Some(feed) = feed {
         feed.finish().await?;
@@ -97,15 +109,60 @@ pub async fn export(device: &Device, download: &mut Download, mut feed: Option<R
     download.end(&gaps, |lack| format!("  <!-- {} -->\n", lack.replace("--", "- -")), FOOT).await
 }
 
-/// Whether an entry that is left out needs a placeholder. An answer has only ever been a note, unless it has been judged.
-/// An import that has expired gives way to another of the same id that has not.
-fn may_have_gone_out_as_a_person(graph: &Graph, entry: &Entry) -> bool {
+/// Writes one person's elements, unless the follower has them already.
+async fn send(download: &mut Download, feed: &mut Option<Run>, mut elements: Screened<Vec<Element>>) -> Outcome<()> {
+    if let Some(feed) = feed.as_mut().filter(|_| !elements.is_empty()) {
+        elements = elements.map(|elements| feed.date(elements));
+    }
+    if elements.is_empty() {
+        return Ok(());
+    }
+    let sent = download.write(elements.map(|all| all.into_iter().map(Element::into_xml).collect()));
+    match feed {
+        Some(_) => tokio::time::timeout(FOLLOWERS_PATIENCE, sent).await.map_err(|_| Problem::no_answer())?,
+        None => sent.await,
+    }
+}
+
+/// An erasure and its undo write to no record, and yet each makes a later version of a person.
+#[derive(Default)]
+struct ErasureActs {
+    /// When each order and each undo of an entry's erasure was made.
+    times: BTreeMap<EntryId, Vec<i64>>,
+    /// The reports and sightings that are erased now.
+    hidden: BTreeSet<EntryId>,
+}
+
+impl ErasureActs {
+    fn of(erasures: &[Erasure]) -> Self {
+        let mut acts = Self {
+            hidden: Erased::of(erasures).hidden().filter(|it| it.guest.is_none()).cloned().collect(),
+            ..Self::default()
+        };
+        for erasure in erasures {
+            for listed in &erasure.entries {
+                let times = [&erasure.ordered].into_iter().chain(&erasure.undone).map(|act| act.at);
+                acts.times.entry(listed.entry.clone()).or_default().extend(times);
+            }
+        }
+        acts
+    }
+}
+
+/// An import that is not shown gives way to another of the same id that is.
+fn gives_way(graph: &Graph, entry: &Entry) -> bool {
+    let mut others = graph.neighbours(&entry.id).filter_map(|id| graph.shown(id));
+    graph.shown(&entry.id).is_none() && others.any(|it| it.is_twin_of(entry) || entry.is_copy_of(it))
+}
+
+/// Whether an entry that is left out needs a placeholder. Only a note that was imported with its person, and that nobody
+/// has judged, is sure never to have gone out as a person.
+fn may_have_gone_out_as_a_person(graph: &Graph, entry: &Entry, view: &RecordView) -> bool {
     // A verdict of "same" may have replaced a "not them", under which the answer went out as a person.
     let is_only_a_note =
         entry.about.is_some() && entry.links.values().all(|link| !link.says_different && !link.says_same);
-    let mut others = graph.neighbours(&entry.id).filter_map(|id| graph.shown(id));
-    let gives_way = graph.shown(&entry.id).is_none() && others.any(|it| it.is_twin_of(entry) || entry.is_copy_of(it));
-    (entry.source == Source::Report || !is_only_a_note) && !gives_way
+    let is_sure = is_only_a_note && entry.is_from_pfif() && !view.may_precede_its_subject;
+    (entry.source == Source::Report || !is_sure) && !gives_way(graph, entry)
 }
 
 /// All that goes into one person's elements.
@@ -127,45 +184,49 @@ impl Dossier {
         device: &Device,
         graph: &mut Graph,
         screen: &mut Screen,
+        erasures: &ErasureActs,
         page: &BTreeMap<RecordId, RecordView>,
         mut person: Person,
-        now: i64,
     ) -> Outcome<Self> {
+        let now = graph.now();
         let own: BTreeSet<_> = person.entries.iter().map(|entry| entry.id.clone()).collect();
         let (mut ever, mut next) = (own.clone(), own.clone());
         while !next.is_empty() {
             graph.look_up(device, next.clone()).await?;
-            let others = next.iter().flat_map(|id| graph.neighbours(id)).filter(|id| graph.get(id).is_some());
+            let others = next.iter().flat_map(|id| graph.tied_to(id)).filter(|id| graph.known(id).is_some());
             next = others.filter(|id| ever.insert((*id).clone())).cloned().collect();
         }
-        let former: Vec<_> = ever.difference(&own).filter_map(|id| graph.get(id).cloned()).collect();
+        let mut former: Vec<_> = ever.difference(&own).filter_map(|id| graph.known(id).cloned()).collect();
+        // The version rests on all of these alike, so a placeholder for any one of them is as late as the whole person.
         // A mark on a namesake withdraws this person, and lifting it brings them back, so each makes a later version.
-        let mut marks: BTreeSet<_> = person.entries.iter().flat_map(|entry| screen.marks_like(entry)).collect();
-        for entry in &mut person.entries {
+        let mut marks: BTreeSet<_> =
+            person.entries.iter().chain(&former).flat_map(|entry| screen.marks_like(entry)).collect();
+        for entry in person.entries.iter_mut().chain(&mut former) {
             marks.extend(screen.screen_relatives(device, graph, entry).await?);
         }
         let mut views = BTreeMap::new();
         read_into(&mut views, device, page, ever.iter()).await?;
         // So does a mark on somebody whom a text names, since that line is then left out.
-        for entry in &person.entries {
+        for entry in person.entries.iter().chain(&former) {
             let texts = if entry.source == Source::Guest { entry.texts() } else { views[&entry.id.record].texts() };
             marks
                 .extend(texts.iter().filter(|text| !entry.names.contains(text)).flat_map(|text| screen.marks_in(text)));
         }
         graph.look_up(device, marks.clone()).await?;
-        let marks = marks.iter().flat_map(|id| graph.possibly(id)).filter(|id| !ever.contains(id));
-        let marks: Vec<_> = marks.filter_map(|id| graph.get(id).cloned()).collect();
+        let marks = marks.iter().flat_map(|id| graph.circle(id)).filter(|id| !ever.contains(id));
+        let marks: Vec<_> = marks.filter_map(|id| graph.known(id).cloned()).collect();
+        let acts = Vec::from_iter(ever.iter().filter_map(|id| erasures.times.get(id)).flatten().copied());
         read_into(&mut views, device, page, marks.iter().map(|entry| &entry.id)).await?;
         take_twins_corrections(&mut person, &mut views, now);
         let (fleet, claims) = (fleet_mark(device), device.handle.claims());
         let edition = (claims.role == Role::Shelter).then(|| Edition {
             fleet: u64::from_str_radix(&fleet, 16).expect("a fleet's mark is 12 hex digits"),
-            updates: views.values().map(|view| u64::from(view.version.updates)).sum(),
+            updates: views.values().map(|view| u64::from(view.version.updates)).sum::<u64>() + acts.len() as u64,
         });
         let mut dossier = Self { person, former, views, latest_at: 0, revised: 0, edition, fleet, now };
 
         let all = dossier.person.entries.iter().chain(&dossier.former).chain(&marks);
-        dossier.revised = all.map(|entry| dossier.revised_at(entry)).max().unwrap_or_default();
+        dossier.revised = all.map(|entry| dossier.revised_at(entry)).chain(acts).max().unwrap_or_default();
         let is_rejected = |entry: &&Entry| graph.neighbours(&entry.id).any(|other| own.contains(other));
         let earlier = dossier.noted().filter(|entry| !dossier.is_latest(entry));
         let earlier = earlier.chain(dossier.former.iter().filter(is_rejected).filter(|entry| !is_bare(entry)));
@@ -241,7 +302,8 @@ impl Dossier {
             return Some(format!("{OUR_DOMAIN}{}", head.id));
         }
         let id = self.view(head).value(FOREIGN_ID).map(text);
-        if id.is_none() {
+        // A final erasure destroys a long id, so it will never arrive.
+        if id.is_none() && !head.is_erased {
             download.lacks(Lack::People, head.id.record);
         }
         id
@@ -282,7 +344,10 @@ impl Dossier {
             }
             let is_judged = entry.links.values().any(|link| link.says_same);
             let is_head = heads.values().any(|head| head.id == entry.id);
-            if entry.source == Source::Sighting && !is_head && (is_judged || !self.is_an_answer(entry)) {
+            if entry.source == Source::Sighting
+                && !is_head
+                && (is_judged || !self.is_an_answer(entry) || self.view(entry).may_precede_its_subject)
+            {
                 // It may have been exported as a person, before it was linked to one.
                 let mut withdrawal = self.withdrawn(entry, format!("{OUR_DOMAIN}{}", entry.id), 0);
                 withdrawal.extra.merged_into = heads.keys().next().cloned();
@@ -486,7 +551,7 @@ async fn read_into(
     for record in BTreeSet::from_iter(entries.map(|id| id.record).filter(|record| !views.contains_key(record))) {
         let view = match page.get(&record) {
             Some(summary) => device.filled_in(summary.clone(), |_| true).await?,
-            None => device.read(record).await?.ok_or_else(Problem::no_answer)?,
+            None => device.unscreened().read(record).await?.ok_or_else(Problem::no_answer)?,
         };
         views.insert(record, view);
     }
