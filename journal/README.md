@@ -16,12 +16,14 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Bugs in the protocol](bugs.md)
 - [Build and test times](build-and-test-times.md)
 - [Camps under a backlog](camps-under-a-backlog.md)
+- [Carrying alarms](carrying-alarms.md)
 - [A handheld that has shown what no log has](carrying-on.md)
 - [Charging simulated devices for computing](charging-for-computing.md)
 - [Changes to the fault tests, reviewed](checker-reviews.md)
 - [Checking release 0.3.0 from outside](checking-release-0-3-0.md)
 - [Checking the promises](checking-the-promises.md)
 - [Comparing names part by part](comparing-names.md)
+- [Confirming each position once](confirming-positions-once.md)
 - [Fewer segments, and cores first at home](cores-first.md)
 - [Cores replace editions](cores.md)
 - [What the fixes between `0d8df1a` and `d0c3401` cost](costs-of-the-first-fixes.md)
@@ -48,6 +50,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [In what order summaries flood](flood-order.md)
 - [Following a shelter: the feeds, and tokens with scopes](following-a-shelter.md)
 - [Forgetting old writers and old receipts](forgetting.md)
+- [Freeing a device that signed a write which nobody takes](freeing-a-stranded-device.md)
 - [Draining a camp that has filled](full-camps.md)
 - [What belongs on a full pass](full-passes.md)
 - [Harsh worlds](harsh-worlds.md)
@@ -59,6 +62,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Indexing receipts, and other walks of a backlog](indexing-receipts.md)
 - [Lasting copies across a border](lasting-across-borders.md)
 - [The replica's lower layers as crates](layers-as-crates.md)
+- [Destroying a key takes a proof](leaving-with-proof.md)
 - [Reading back an edit, with no hub](loans.md)
 - [One scenario on many machines](many-machines.md)
 - [Mending a store in place](mending-in-place.md)
@@ -67,7 +71,9 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Naming a write's past](naming-the-past.md)
 - [Offering a backlog](offering-a-backlog.md)
 - [The baseline against later commits](old-against-new.md)
+- [One owner for accounts, sign-ins and the folder's passwords](one-owner-for-accounts.md)
 - [One rule for every drop](one-rule-for-drops.md)
+- [One rule for which entries are one person](one-rule-for-people.md)
 - [A write that is on one disk only](only-copies.md)
 - [Overload](overload.md)
 - [Putting other stores in lockstep](peers.md)
@@ -90,6 +96,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [A pocket that stands still](rescuing-pockets.md)
 - [Rolling out to a camp](roll-out.md)
 - [Where bodies go, and whether the score earns its place](routing-bodies.md)
+- [Screening every string that leaves the staff's hands](screening-every-string.md)
 - [Search on all cores](search-on-all-cores.md)
 - [Searching for all that agree](searching-for-all-that-agree.md)
 - [Searching from outside](searching-from-outside.md)
@@ -104,6 +111,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [The storage engine](storage-engine.md)
 - [Strays, and where `--draft`'s bytes went](strays.md)
 - [The log: streams of hubs, sealed into slices](streams-and-slices.md)
+- [The desk's own rows, and erasures that can be undone](the-desks-rows-and-erasures.md)
 - [The lab: one engine, with a clock for each camp](the-lab.md)
 - [The whole province, and the last full-size runs](the-whole-province.md)
 - [Thin links](thin-links.md)
@@ -114,7 +122,9 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Writing from a stranger's phone](visitors.md)
 - [What a device waits for after a repair or a wipe](waiting-after-a-repair.md)
 - [What a start rebuilds](what-a-start-rebuilds.md)
+- [What may hide a death](what-may-hide-a-death.md)
 - [Where a find waits](where-a-find-waits.md)
 - [Where the processor's time goes](where-the-time-goes.md)
+- [Witnessing an erasure](witnessing-an-erasure.md)
 - [Each writer answers for its own copies](writers-own-their-copies.md)
 - [Writes first under overload](writes-before-pages.md)

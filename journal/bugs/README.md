@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-950 are fixed and 52 are open. A fix has been tried for 28 of the open ones, which are marked "tried" or "partly fixed".
+1055 are fixed and 55 are open. A fix has been tried for 30 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -13,6 +13,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A change to a draft that 0.2.0 accepted is not called late](change-after-an-old-acceptance-is-not-late.md)
 - [A camp of 200 that loses its laptop under a backlog takes minutes to recover](crowd-loses-its-laptop-under-a-backlog.md) (partly fixed)
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
+- [A time that had lost its seconds made a new row](dropped-seconds-make-a-new-row.md) (partly fixed)
 - [A false claim can make a phone's copy of a busy record differ](false-claim-without-advice.md) (tried)
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
 - [A fetch can bring a subject that is larger than its stated limit](fetch-passes-its-stated-limit.md)
@@ -28,6 +29,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A modified hub can give its camp's phones false answers](hub-lies-to-its-camp.md)
 - [A large import delays other writes for seconds](import-delays-other-writes.md)
 - [A keeper that has pledged much of its disk refuses its own writes](keeper-has-no-room-for-its-own.md)
+- [An amount that arrived after a recount was taken off it with no flag](late-amount-is-taken-off-a-recount.md) (partly fixed)
 - [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
 - [A sighting's mark waits for a subject that its writer never showed](mark-waits-for-a-subject-that-was-never-shown.md)
 - [A device that joins at one camp and is set up at another labels its places with the first](moved-handheld-labels-places-with-its-first-camp.md) (partly fixed)
@@ -36,7 +38,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [One record that needs advice holds up all of a phone's others](one-record-that-needs-advice-holds-up-a-phone.md)
 - [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md) (tried)
 - [A phone drops another district's summary that no shelter has](phone-drops-a-foreign-summary-that-no-shelter-has.md)
-- [Phones had not left a hung hub after 45 seconds](phones-stay-with-a-hung-hub.md) (not reproduced)
+- [Phones had not left a hung hub after 45 seconds](phones-stay-with-a-hung-hub.md)
 - [A posted phone's write is placed and published again](posted-phones-write-is-placed-twice.md)
 - [A record took over 99 hours to be whole at three shelters](record-is-days-late-to-three-shelters.md) (not reproduced)
 - [A relay keeps a forger's text](relay-keeps-a-false-text.md) (partly fixed)
@@ -45,6 +47,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md) (tried)
 - [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
 - [A phone's search times out behind its camp's summaries](search-times-out-behind-summaries.md)
+- [An erasure mistakes whose marks a guest with a slash in their id has](slash-in-a-guests-id.md)
 - [A phone showed a sighting, and called its subject unavailable](subject-is-unavailable-at-the-end-of-a-valley.md)
 - [A text that was written together with another guest's is not destroyed](text-shared-with-another-guest-is-not-destroyed.md)
 - [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
@@ -63,7 +66,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A handheld that has shown an update which no log has differs from the shelters](handheld-keeps-what-no-log-has.md)
 - [A write is called lasting without a shelter that nobody has heard of](lasting-before-a-late-shelter-is-heard-of.md)
 - [Marks hide strangers with like names](marks-hide-strangers-with-like-names.md)
-- [A kiosk on an older copy of its disk shows people who were marked since](older-disk-vouches-for-its-marks.md)
+- [A kiosk on an older image of its whole disk shows people who were marked since](older-disk-vouches-for-its-marks.md)
 - [A stolen shelter can revoke every device](one-shelter-can-revoke-the-fleet.md)
 - [A stranger with twenty addresses fills the tray](one-stranger-fills-the-tray.md)
 - [A device that has lost its disk goes back if no peer in range remembers what it showed](past-that-no-peer-in-range-remembers.md)
@@ -78,11 +81,16 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 
 ## Fixed
 
+- [One start with a fast clock left a certificate that was not valid yet](a-certificate-keeps-a-wrong-clocks-dates.md)
+- [A volunteer's check-in revealed a protected person's place](a-check-in-reveals-a-protected-place.md)
 - [A core on a full phone was counted as the third copy of a write](a-core-in-an-anchor-counted-as-a-third-copy.md)
 - [A corrected alias was still a lead](a-corrected-alias-was-still-a-lead.md)
 - [A death is dated at `left` or `seen`, though its row has a later date of death](a-date-of-death-is-ignored.md)
+- [A stated day meant other hours in another time zone](a-day-differs-between-time-zones.md)
 - [A doubt dropped the warning of a mark](a-doubt-dropped-the-warning-of-a-mark.md)
 - [A visitor's draft lost its camp or its date, and could be accepted twice](a-draft-lost-its-camp-and-its-date.md)
+- [A field's name closes every kiosk](a-fields-name-closes-every-kiosk.md)
+- [On a full drive, protected people were shown while the log was only in memory](a-full-drive-loses-the-access-log.md)
 - [A guessed age uncovered her other name](a-guessed-age-uncovered-her-other-name.md)
 - [A receipt for a later position was counted as a whole copy of a segment](a-later-receipt-counted-as-a-whole-copy.md)
 - [A list of people with a column "Deceased" is doubled or disputed after an upgrade](a-list-with-deaths-is-doubled-after-an-upgrade.md)
@@ -90,11 +98,15 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A long guest escaped age and sex](a-long-guest-escaped-age-and-sex.md)
 - [A mark waited in the batch](a-mark-waited-in-the-batch.md)
 - [The kiosk printed a marked name that was inside another person's name or place](a-marked-name-inside-another-entry.md)
+- [A marked name left the desk in a note's place, a roster's place, a supply or free text](a-marked-name-leaves-in-another-field.md)
+- [A pairing code outlasted a night's sleep](a-pairing-code-outlasts-a-sleep.md)
 - [A phone forgot a report with many fields](a-phone-forgot-a-report-with-many-fields.md)
 - [A rename before a link escaped the mark](a-rename-before-a-link-escaped-the-mark.md)
+- [`web --host NAME:PORT` started, and refused everybody](a-site-refuses-its-own-name.md)
 - [A laptop's sleep counted as no time](a-sleep-counts-as-no-time.md)
 - [A guest's stay was taken for one moment](a-stay-is-taken-for-one-moment.md)
 - [A truck indexed no names](a-truck-indexed-no-names.md)
+- [Accepting or discarding a visitor's card changed whom its mark covered](a-visitors-mark-ends-with-its-card.md)
 - [A visitor's "do not disclose" had no effect until its card was accepted](a-visitors-request-waited-with-its-card.md)
 - [Leaving a change unfinished sends the report without its mark](abandoned-change-sends-an-unmarked-report.md)
 - [A sheet that gains a column while it changes a plain note leaves the old note](added-column-strands-a-note.md)
@@ -124,6 +136,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An API client's edit lost a guest's check-in time](api-edit-loses-a-check-in-time.md)
 - [A status and a place that API clients wrote apart were shown as one account](api-edits-mix-accounts.md)
 - [A photo that came by the API kept the camera's position](api-photo-keeps-its-position.md)
+- [An archive could not be written to exFAT by FUSE](archive-is-refused-on-exfat.md)
+- [A shelter destroyed the only record of an erasure](archive-lacks-a-shelters-erasure.md)
+- [An archive lacked a guest whose erasure was undone while it was written](archive-misses-a-guest-after-an-undo.md)
+- [An archive got little over 1,000 texts a round](archive-needs-many-rounds.md)
 - [A date of arrival disputed itself](arrival-date-disputes-itself.md)
 - [After a repair, `fill` left out the writes behind the gap](backup-after-repair-leaves-out-strays.md)
 - [After a restore, nobody watched for the waiting families](backup-lacks-standing-searches.md)
@@ -152,8 +168,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A stolen device could not be revoked until it had been met](cannot-revoke-unmet-device.md)
 - [A power cut after `enrol` lost the device's capacity](capacity-lost-with-the-power.md)
 - [A device whose capacity was below what it held failed every request](capacity-lowered.md)
+- [A careful edit erases a text that nobody read](careful-edit-erases-an-unread-text.md)
 - [A carrier counts a phone as the holder of a segment that it only read](carrier-counts-a-phone-that-kept-nothing.md)
 - [A modified carrier can have a write shown without its past](carrier-strips-a-writes-past.md)
+- [A carrier's password unlocked a laptop, and was on no list](carriers-password-is-on-no-list.md)
 - [After carrying on, an amount counts twice once its original turns up](carry-on-counts-an-amount-twice.md)
 - [Carrying on drops a guest who had checked out](carry-on-drops-a-departed-guest.md)
 - [Carrying on dropped the last copy of a large write](carry-on-drops-a-large-write.md)
@@ -169,8 +187,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - ["Catching up" outlasted any number of days switched off](catching-up-outlasts-days-switched-off.md)
 - ["Catching up" never ended on a phone that was restarted every 15 minutes](catching-up-through-short-runs.md)
 - [Changing one report erases another that is being typed](change-erases-another-draft.md)
+- [A change to the whole person was not announced](change-of-the-whole-person-is-not-announced.md)
 - [A form that was changed and sent again filed a second report](changed-form-files-a-second-report.md)
 - [One changed note in 65,536 was ignored](changed-note-has-the-same-key.md)
+- [Changing a marked card put its guest on the kiosk](changing-a-marked-card-discloses-its-guest.md)
 - [On a patchy radio with lost disks, devices lacked their own writes](chaos-with-lost-disks.md)
 - [A check-in did not warn of a waiting family](check-in-ignores-a-sighted-child.md)
 - [A check-in, or a vehicle's report, set off no push](check-in-sets-off-no-push.md)
@@ -200,6 +220,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Two copies of the fleet's key gave two camps one number](copies-of-the-key-give-two-camps-one-number.md)
 - [A lost copy was not made again for 8 hours, though empty trucks called](copy-is-not-made-again-for-8-hours.md)
 - [An age that was filled in or corrected in a sheet doubled its guest](corrected-age-doubles-a-guest.md)
+- [Correcting a form that was already saved dropped its date and its camp](corrected-form-drops-its-date-and-camp.md)
 - [A check-in or a hand-out that was corrected and sent again was saved twice](corrected-form-was-saved-twice.md)
 - [A file doubled its guests when its columns were chosen again](corrected-import-doubles-the-guests.md)
 - [The kiosk gave a corrected place of disappearance as where somebody was](corrected-last-seen-goes-on-the-kiosk.md)
@@ -222,6 +243,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A sheet with CR line ends imported nothing](csv-with-cr-line-ends.md)
 - [A volunteer's phone did not say that it had been cut off](cut-off-volunteer-is-not-told.md)
 - [A fetched text started again whenever its link was cut](cut-thin-link-never-finishes-a-text.md)
+- [The daily backup called a running laptop locked](daily-backup-calls-an-open-laptop-locked.md)
 - [Damage to its cache makes a lone handheld hide its intact writes](damaged-cache-hides-own-writes.md)
 - [An older backup of the desk passed for a damaged later one](damaged-desk-backup-called-whole.md)
 - [One flipped bit in `device.key` locked away unsent writes](damaged-device-key.md)
@@ -232,6 +254,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [The kiosk gave the place of a child whose file had only a date of birth](date-of-birth-is-not-an-age.md)
 - [A dated stocktake erased the hand-outs made since its date](dated-stocktake-erases-later-hand-outs.md)
 - [A stocktake with a date could still replace a later count](dated-stocktake-replaces-a-later-count.md)
+- [Dates in files were misread with no question](dates-in-files-misread.md)
 - [Day zero checked a guest out](day-zero-checks-a-guest-out.md)
 - [Sorting a list of the dead doubled them](dead-are-doubled-by-their-line.md)
 - [A camp went without a hub for 90 seconds when its listed laptop died](dead-fixed-peer-stalls-the-camp.md)
@@ -239,11 +262,14 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A phone trusted a dead link for five minutes](dead-link-is-trusted.md)
 - [A silent name server held up the desk](dead-name-server-stalls-the-desk.md)
 - [A death that was logged without knowing of a reunion was shown as a death](death-beats-an-unseen-reunion.md)
+- [A death was hidden by news whose writer did not know of it](death-hidden-by-a-writer-who-did-not-know.md)
 - [A death took an old sighting's date](death-keeps-the-old-date.md)
 - [A guest whom a sheet called deceased was exported as alive](deceased-guest-is-alive.md)
 - [A delivery lifts the flag from a revoked phone's amount](delivery-lifts-the-flag-from-a-revoked-amount.md)
 - [A search from a report ignored its description](description-is-not-searched-for.md)
 - [A desk on an old disk showed older news to a browser that had been closed, and to waiting families](desk-on-an-old-disk-shows-older-news.md)
+- [`destroy-key` approved an empty store in place of a renamed one](destroy-key-approves-an-empty-store.md)
+- [`destroy-key` destroyed the last readable copy of a report](destroy-key-takes-the-last-readable-copy.md)
 - [Adding a detail to a place moved a child between camps](detail-of-a-place-moves-a-child.md)
 - [Answered writes were lost when another program replaced the store's files](displaced-files-lose-answered-writes.md)
 - [A stay whose check-out was in dispute answered a later report](disputed-check-out-answers-a-later-report.md)
@@ -256,14 +282,17 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Twin stocks that are both in dispute are listed and counted twice](disputed-twins-double-a-stock.md)
 - [Dividing a fleet strands an answer that is on the road](division-strands-a-fetch.md)
 - [A double click accepts two reports](double-click-accepts-two-reports.md)
+- [One death was counted twice with no remark](doubled-row-has-no-remark.md)
 - [The Drive page shows a doubtful fill as a success](doubtful-fill-is-shown-as-finished.md)
 - [A visitor's draft that was accepted twice made two people](draft-accepted-twice-is-two-people.md)
 - [A phone gave a drive's old writes new positions at every visit](drive-has-a-write-placed-at-every-visit.md)
+- [Old passwords opened a folder after a drive had corrected its accounts](drive-leaves-old-passwords.md)
 - [A drive left out the copies that a device only carried](drive-leaves-out-carried-copies.md)
 - [A drive leaves out the reports in the tray](drive-leaves-out-the-tray.md)
 - [A link on a drive destroyed the laptop's store](drive-link-overwrites-store.md)
 - [A drive that was mounted as `floodline-drive` could not be taken under another name](drive-named-like-the-folder.md)
 - [One odd file on a drive used all memory, or all of the drive](drive-odd-files.md)
+- [Drives never ended the wait after a repair](drives-never-end-the-wait-after-a-repair.md)
 - [A drone in a small fleet fills for good](drone-fills-for-good.md)
 - [A small drone that keeps meeting a lagging truck brings its camp no news](drone-that-helps-a-truck-starves-its-camp.md)
 - [A dropped core could free a write's second copy](dropped-core-frees-a-second-copy.md)
@@ -288,6 +317,15 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Enrolment took an error for a camp](enrolment-takes-an-error-for-a-camp.md)
 - [Enter on a tick box, a radio button or a date still sent the form](enter-on-a-tick-box-sends.md)
 - [Enter sends "I am safe" before the choice of "do not disclose"](enter-sends-before-the-choice-of-a-mark.md)
+- [Enter in the log of erasures undid one, and the log misreported undone erasures](enter-undoes-an-erasure.md)
+- [An erased guest's row marked his namesake as dead](erased-guests-row-kills-a-namesake.md)
+- [Erasing somebody lifted their mark, or changed what was said of other people](erased-reads-as-absent.md)
+- [An erasure missed some of its person's entries, and hid some of other people's](erasure-covers-the-wrong-entries.md)
+- [Erasing one match destroyed a family's search](erasure-destroys-a-familys-search.md)
+- [An erasure hid held-back writes from the tools that recover them](erasure-hides-a-held-back-write-from-recovery.md)
+- [A family was not told that its confirmed match had been erased](erasure-hides-a-retraction.md)
+- [A message about an erased woman stayed on a namesake's entry](erasure-leaves-a-message.md)
+- [An erasure destroyed a report that had been ruled to be somebody else's](erasure-takes-a-ruled-out-report.md)
 - [An error became a camp or a surname](error-is-a-camp-or-a-surname.md)
 - [A report that a destroyed camp had received was stuck on its phone](evacuated-phone-cannot-hand-in-again.md)
 - [A newer PFIF export is left out after its shelter's fast clock is put right](export-after-a-clock-is-put-right.md)
@@ -306,6 +344,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A failed fill erased the desk's note of the last backup](failed-fill-hides-the-last-backup.md)
 - [The desk's feed missed a write whose sync had failed](failed-sync-hides-a-change-from-the-desk.md)
 - [A power cut took the writes acknowledged after a failed sync](failed-sync-then-power-cut.md)
+- [A shelter that refused writes looked healthy](failing-shelter-looks-healthy.md)
 - [False bundles fill a carrier's room for transit](false-bundles-fill-a-carrier.md)
 - [A false marker made replicas differ on one version of a record](false-marker-makes-replicas-differ.md)
 - [A modified program could make replicas differ by replacing a value that it never saw](false-replaces-makes-replicas-differ.md)
@@ -320,18 +359,22 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A route that falls behind a camp of full phones gets no more news through it](far-route-falls-behind-full-phones.md)
 - [A fast clock made a silent camp's news look fresh](fast-clock-freshens-a-silent-camp.md)
 - [A fast clock showed the dead as alive](fast-clock-outranks-a-death.md)
-- [**Cause.** Exports were ordered by when they were made, and by the time of the person's last change, which was capped at the exporter's present time. Both fell when the clock was put right. We first concluded that no fix could tell this from a shelter that had gone back to a backup. That overlooked the records, which still have the wrong time.](fast-export-from-before-the-upgrade.md)
+- [Cause.** Exports were ordered by when they were made, and by the time of the person's last change, which was capped at the exporter's present time. Both fell when the clock was put right. We first concluded that no fix could tell this from a shelter that had gone back to a backup. That overlooked the records, which still have the wrong time.](fast-export-from-before-the-upgrade.md)
 - [A sheet's row for a father replaced his child of the same name and bed](father-replaces-his-child.md)
 - [Faulty hashtags were checked in](faulty-hashtags-are-a-guest.md)
 - [A fetch was lost if its phone restarted and had another hub](fetch-is-lost-at-a-restart.md)
+- [A fetched note outlived a final erasure](fetched-note-outlives-a-final-erasure.md)
 - [A drive lacked acknowledged writes](fill-leaves-out-writes.md)
 - [`fill` wrote over another shelter's backup](fill-overwrites-backups.md)
 - [The first visitor to a desk with no account became staff](first-at-the-keyboard.md)
 - [One flipped bit lost everything after the capacity had been raised](flipped-bit-after-more-capacity.md)
 - [One phone's flood kept another's sighting off a pass](flood-takes-the-pass.md)
 - [A live page moved the keyboard to another entry's button](focus-jumps-to-another-button.md)
+- [A follower of the feed does not end with what its shelter shows](follower-misses-a-ruling.md)
 - [A record that another district edited was never whole](foreign-edit-is-never-whole-in-a-tidy-run.md)
 - [A forged session token disabled the desk](forged-session-cookie.md)
+- [An edit erases a text that its device has forgotten was unread](forgotten-text-counts-as-read.md)
+- [A form replaced a photo or a text that had not arrived](form-replaces-a-value-that-had-not-arrived.md)
 - [A hub that was declared lost, and turned up, never had its fetches answered](found-hub-is-never-answered.md)
 - [An imported person's card vanished when she was found](found-import-ends-a-search-in-silence.md)
 - [A waiting family was not told when its own report was set to alive](found-on-her-report-alerts-nobody.md)
@@ -353,6 +396,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A phone with no room for all its own records said "catching up" for good](full-phone-catches-up-for-good.md)
 - [A full phone's writes stay saved where only drives come](full-phone-hears-of-no-mark-by-drive.md)
 - [A nearly full phone waits for an edit that it never showed](full-phone-is-parked-by-an-unshown-edit.md)
+- [A full phone's writes stayed saved, though three disks had them](full-phone-never-learns-its-positions.md)
 - [A full phone kept the only copy of a lasting write, and never offered it again](full-phone-never-offers-a-lasting-write-again.md)
 - [A full phone beside its laptop showed an old count as whole](full-phone-stale-count.md)
 - [A full phone takes and evicts the same bundles for ever](full-phone-takes-what-it-evicts.md)
@@ -373,12 +417,15 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Saving a guest's form erased a bed that it showed](guest-edit-drops-what-the-form-showed.md)
 - [A guest was taken for the hashtags](guest-is-taken-for-the-hashtags.md)
 - [A guest who left with no `left-as` is not known as a child, or found from another camp](guest-who-left-with-no-note.md)
+- [A guest who left and came back on one day was not checked in again](guest-who-returns-that-day.md)
 - [A handheld took protection away by writing a date of birth](handheld-birth-date-lifts-protection.md)
 - [A handheld that got no advice on a stand-in guessed](handheld-guesses-without-advice.md)
 - [Any handheld could lift a mark or hide a report, and the kiosk believed a revoked one](handheld-lifts-a-mark.md)
 - [A handheld uncovered a withheld person by editing her sighting](handheld-uncovers-a-namesake.md)
 - [A truck with no disk space did not hand on a last copy](handover-leaves-out-carried-copies.md)
 - [Columns such as "Consentimiento" and "Deceased" become notes unasked](headings-that-protect-become-notes.md)
+- [A headquarters alone made a write lasting](headquarters-alone-makes-a-write-lasting.md)
+- [A held-back edit brought back a person whose erasure was final](held-back-edit-brings-back-an-erased-person.md)
 - [A mark that was held back protected nobody](held-back-mark-protects-nobody.md)
 - [Fetching old slices for a far route held up the devices that did it](helping-a-far-route-holds-up-the-helper.md)
 - [A hidden row was imported with no remark](hidden-row-is-imported-unsaid.md)
@@ -397,7 +444,9 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Another fleet took one account of a dispute for the truth](import-drops-a-dispute.md)
 - [A rollback after an import went unnoticed](import-leaves-no-session.md)
 - ["Import as shown" checks one plan and carries out another](import-plans-a-second-time.md)
+- [An import put several guests' long notes in one text](import-shares-a-text-between-guests.md)
 - [One long row took all of a device's memory](import-takes-all-memory.md)
+- [An import said that it had marked a name that it could not decode](import-vouches-for-undecoded-text.md)
 - [An imported report stayed missing although she was on a roster](imported-report-is-not-answered-by-a-stay.md)
 - [An import assumed "alive and public" unless one column said otherwise](imports-assumed-alive-and-public.md)
 - [An import can erase notes that its file never had](imports-erase-later-notes.md)
@@ -411,6 +460,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Settling a count absorbed a hand-out](keep-this-one-swallows-a-hand-out.md)
 - [A place that staff kept took the rejected account's camp](kept-place-takes-the-rejected-camp.md)
 - [A status that staff kept took the rejected account's date](kept-status-takes-the-rejected-date.md)
+- [A kill made a shelter forget that an edit was an erased person's](kill-forgets-an-erased-persons-edit.md)
+- [A killed `destroy-key` could not be repeated](killed-destroy-key-cannot-be-repeated.md)
 - [A kill during the repair of a store that was over half full lost intact writes](killed-during-a-repair.md)
 - [The kiosk sent a family to the place where she went missing](kiosk-gives-the-flooded-place.md)
 - [The kiosk showed a stranger in place of the person sought](kiosk-hides-one-of-two-people.md)
@@ -442,6 +493,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A row that was left out dropped its "do not disclose"](left-out-row-drops-its-mark.md)
 - [Lifting a namesake's mark lifted the protected person's](lifting-one-mark-frees-another-person.md)
 - [*Same person* silently left out a sighting that had been ruled out](link-leaves-out-a-ruled-out-sighting.md)
+- [A command that changed the fleet's key replaced a link to it with a copy](linked-fleet-key-is-copied.md)
 - [A linked sighting that was not on the device was passed over in silence](linked-news-that-is-not-here.md)
 - [Linking two parents' reports did not tell the other camp](linked-reports-alert-nobody.md)
 - [A phone listed a link, and later said that there was none](links-go-backward.md)
@@ -454,6 +506,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Locking the desk left another tab's roster on the screen](lock-leaves-a-roster-on-screen.md)
 - [A block of the log that was lost while the device ran was folded into the database](log-damaged-while-running.md)
 - [A log that could not be written stopped the device](log-stops-the-device.md)
+- [A lone laptop said that its writes were on other disks](lone-laptop-miscounts-only-here.md)
 - [A lone title became a person, and the bed `#A/B` an error](lone-title-becomes-a-person.md)
 - [The kiosk called a guest alive whose death was told in a long cell](long-death-is-alive.md)
 - [A very long name broke its page](long-name-breaks-its-page.md)
@@ -471,35 +524,48 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A lost device still counted towards the disks that a write's past is on](lost-devices-anchor-still-counts.md)
 - [After a lost disk, a device caught up without its own records](lost-disk-forgets-own-records.md)
 - [`lost --restore` removed news that had arrived](lost-restore-removes-what-had-arrived.md)
+- [A caseworker who unlocked a laptop with no store became its administrator](lost-store-promotes-a-caseworker.md)
 - [Carrying on brought back a count that had been lowered and then cleared](lost-unset-brings-back-the-first-count.md)
 - [Somebody with over 50 linked notes stayed on the list of the missing](many-notes-keep-the-found-missing.md)
 - [A valley that had had many runs of hubs stopped marking writes](many-streams-stop-the-marks.md)
 - [A workbook with many styles stopped a shelter](many-styles-stop-the-shelter.md)
+- [A mark among many held-back writes did not count](mark-among-strays-does-not-count.md)
 - [A mark made a second report](mark-makes-a-second-report.md)
 - [A mark on one twin guest did not cover the other's corrected name](mark-misses-a-twins-new-name.md)
 - [A mark on a guest who had left protected nobody, and invented a sighting](mark-on-a-departed-guest-covers-nobody.md)
 - [A mark took a minute to reach a shelter that was in range](mark-waits-a-minute-in-range.md)
+- [A mark that was made during an outage waited for the next routine seal](mark-waits-after-an-outage.md)
 - [A standing search never sent for its matches beyond the first ten](matches-beyond-ten-are-never-fetched.md)
 - [A vehicle's large burst is late to its third disk through a repeater on a slow radio](megabyte-through-a-repeater-on-a-slow-radio.md)
 - [Mending the log corrupted a sound database](mending-the-log-spoils-the-database.md)
 - [A message that was sent before a link was never announced](message-before-the-link-is-silent.md)
 - [A message was read in "South", and unread in "South camp"](message-is-read-and-unread.md)
 - [One camp's receipt silenced a message in another](message-read-elsewhere-is-never-shown.md)
+- [A token for metrics is given a protected person's name](metrics-token-names-a-protected-person.md)
+- [The missing list did not say that a linked entry was absent](missing-list-hides-an-absent-link.md)
 - [The list of the missing was wrong in both directions](missing-list-is-wrong.md)
+- [More capacity forgets recent retry keys](more-capacity-forgets-recent-keys.md)
+- [A draft that was sent to a second shelter made two people](moved-draft-makes-two-people.md)
+- [A folder that had left its keystore was locked at every start](moved-folder-is-locked-at-every-start.md)
 - [A shelter that changed district never asked for the rest of a record](moved-shelter-never-completes-a-record.md)
 - [A stock that is moved beside the same item is taken for its twin](moved-stock-is-taken-for-a-twin.md)
+- [A guest with no name became the title of every other row](nameless-row-becomes-a-title.md)
 - [Names had no normal form](names-had-no-normal-form.md)
 - [An import leaves out the namesake of a guest who has left](namesake-of-a-departed-guest-is-left-out.md)
 - [Namesakes exposed a protected person](namesakes-expose-the-withheld.md)
 - [A narrowed search denied a sighting](narrowed-search-denies-a-sighting.md)
 - [A narrowed search missed a departed guest](narrowing-misses-a-departed-guest.md)
 - [A date of Nepal's calendar kept a guest in](nepali-date-keeps-a-guest-in.md)
+- [A photo inside a list or an object kept its position](nested-photo-keeps-its-position.md)
 - [One deeply nested value stopped a shelter's searches and lists](nested-value-breaks-every-search.md)
 - [A confirmed match's new date or camp was not announced](new-date-or-camp-is-no-news.md)
+- [After a revocation, a new laptop needed the fleet's key at every take](new-laptop-needs-the-fleets-key-at-every-take.md)
 - [A new map strands the texts of the camp that it moves](new-map-strands-texts.md)
 - [The new page sent nothing to a shelter that had not been upgraded](new-page-at-an-old-shelter.md)
 - [A report's new place was not announced](new-place-on-a-report-is-no-news.md)
+- [Current Linux gave the service no keystore, and a hung one kept the device from starting](new-systemd-leaves-the-service-unprotected.md)
 - [A new version of an imported person made her home her place](new-version-puts-her-home-on-the-kiosk.md)
+- [A new volunteer took over a caseworker's account](new-volunteer-takes-over-an-account.md)
 - [A newer error became a name](newer-error-is-a-name.md)
 - [News stopped at a full phone where two routes meet](news-stops-at-a-full-phone-on-a-border.md)
 - ["No consent" was read as consent](no-consent-is-consent.md)
@@ -512,6 +578,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [ODK's keys became notes](odk-keys-become-notes.md)
 - [ODK's blank status hid the form's own](odk-status-hides-the-forms-own.md)
 - [A man who was known to be dead was offered as "In a shelter"](offered-match-hides-its-death.md)
+- [Custodied writes were copied before only copies](old-copies-go-before-only-copies.md)
 - [On an older disk, `take` kept a password that the drive knew was changed](old-disk-keeps-a-changed-password.md)
 - [A fill relied on unsigned boxes, which a take refuses after a revocation](old-drive-is-not-made-whole.md)
 - [An old copy of the fleet's key gave two shelters the same range of volunteers' numbers](old-key-gives-two-shelters-one-range.md)
@@ -524,16 +591,20 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A token from nine restarts ago made a sound phone say "catching up"](old-token-makes-a-phone-catch-up.md)
 - [An older copy of a file undid a later one](older-copy-undoes-a-later-one.md)
 - [Taking two backups, older first, left an old password and a removed account in force](older-drive-first-keeps-old-staff.md)
+- [An older copy of a data folder brought back a revoked token](older-folder-restores-a-revoked-token.md)
+- [A kiosk on an older copy of its data folder showed people who were marked since](older-folder-vouches-for-its-marks.md)
 - [A map from an older copy of the key made editions invalid](older-key-voids-editions.md)
 - [A row that was left out for its old bed lost its note of an allergy](older-row-loses-its-notes.md)
 - [An older sheet checked a guest out](older-sheet-checks-out.md)
 - [An older copy of a store did not get its standing searches back](older-store-skips-the-desk.md)
 - [The loss of a root page emptied a shelter](one-block-empties-a-shelter.md)
+- [One accepted edit strands all of a device's later writes](one-edit-strands-later-writes.md)
 - [A member that dialled a former repeater stops sending after 128 KB](one-end-waits-for-acknowledgements.md)
 - [One failed read of the log lost every write in it](one-failed-read-of-the-log.md)
 - [One failed read made a handheld rebuild a sound store](one-failed-read-rebuilds-the-store.md)
 - [One failed `stat` deleted a sound store](one-failed-stat.md)
 - [One long shared text hung an import](one-long-text-hangs-the-import.md)
+- [One person with many sightings stalled the kiosk and the totals](one-persons-sightings-hang-the-desk.md)
 - [One roster made a shelter run out of memory](one-roster-exhausts-shelter.md)
 - [One start with a slow clock ended "catching up"](one-slow-boot-ends-catching-up.md)
 - [A standing search for one word never alerted](one-word-search-never-alerts.md)
@@ -541,11 +612,13 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Only JSON true counted as "do not disclose"](only-json-true-is-a-mark.md)
 - [The writes of a fleet's only laptop stayed saved though they were on three disks](only-laptops-writes-stay-saved-among-districts.md)
 - [A full phone's write stayed saved beside the only shelter of its fleet or district](only-shelters-word-is-never-confirmed.md)
+- [An open page stayed on the screen after its reader had lost the right to it](open-page-outlasts-its-readers-right.md)
 - [The OpenAPI description was inexact](openapi-is-inexact.md)
 - [Ordinary stocktakes were refused, or made a dispute](ordinary-stocktakes-are-refused.md)
 - [A write that has been written again stays saved on its writer](originals-stay-saved.md)
 - [A repaired laptop's drives cannot be taken whole if bundles outlive their segment](orphan-bundles-close-kiosks.md)
 - [Others' edits stop a phone's own writes](others-edits-stop-a-phones-writes.md)
+- [Other devices' rosters took the room for a phone's own writes](others-rosters-take-the-room-for-own-writes.md)
 - [The desk's overlap of pages could skip all of a hub's hits](overlap-of-pages-skips-the-hubs-hits.md)
 - [A busy camp ended a returning phone's cached copies](own-edit-unavailable.md)
 - ["Unavailable here" did not give the id and age of each own edit](own-edits-have-no-ids-or-ages.md)
@@ -558,6 +631,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [After a lost disk, a phone's own text can stay pending though its hub has it](own-text-waits-half-an-hour.md)
 - [A search never left a camp whose only link was one of its own phones](own-walker-carries-no-search.md)
 - [A page break split twin stock](page-break-splits-twin-stock.md)
+- [Pages left staff and relatives to guess](pages-leave-staff-to-guess.md)
 - [A parked truck's fetch waits until it leaves and comes back](parked-truck-never-fetches.md)
 - [A vehicle that stayed beside a shelter could not read a record that it had edited](parked-vehicle-never-gets-a-copy.md)
 - [A parked vehicle's write stayed on too few disks while the camp's hub hung](parked-vehicle-writes-beside-a-hung-hub.md)
@@ -566,6 +640,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Parts of bundles jam a small truck, beside phones that have room](parts-of-bundles-jam-a-small-truck.md)
 - [A phone drops a segment in transit that no shelter has](passed-over-segment-frees-a-copy-in-transit.md)
 - [A desk that was left signed in gave away its account](password-changed-without-old.md)
+- [An import dropped a death and a mark while an erasure was only ordered](pending-erasure-drops-a-death.md)
 - [A column of Person Finder's CSV was not kept](person-finder-column-is-not-kept.md)
 - [A Person Finder row that asks for "do not disclose" marks nobody](person-finder-refusal-marks-nobody.md)
 - [A person was taken for the headings](person-is-taken-for-the-headings.md)
@@ -574,6 +649,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An export gave "Alive" in place of notes that had not arrived](pfif-export-makes-up-absent-notes.md)
 - [A disputed death was exported as a death](pfif-exports-a-disputed-death.md)
 - [An export followed only one direct link](pfif-exports-the-found-as-missing.md)
+- [The PFIF feed skipped people after a restore, and could not be paged](pfif-feed-skips-after-a-restore.md)
+- [A system that followed the PFIF export went on showing a protected or erased person](pfif-follower-keeps-a-withdrawn-person.md)
 - [An interrupted import left a found person missing for good](pfif-interrupted-import-stays-wrong.md)
 - [A note's later status was dropped after a correction](pfif-later-status-is-dropped.md)
 - [A sighting's new place never reached an importer](pfif-new-place-never-crosses.md)
@@ -592,6 +669,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A new version of a person made them missing again](pfif-update-makes-the-found-missing.md)
 - [An import hid the importer's own sighting](pfif-withdrawal-hides-the-importers-own-sighting.md)
 - [A phone beside its laptop could not list 300 rosters](phone-cannot-list-rosters.md)
+- [A phone counts its own amounts twice](phone-counts-its-own-amounts-twice.md)
 - [A phone's kiosk forgot a mark, or gave up on one](phone-kiosk-loses-a-mark.md)
 - [A phone number lost its zero](phone-number-loses-its-zero.md)
 - [A phone that could not hear the hub gave its writes to nobody](phone-out-of-the-hubs-range.md)
@@ -603,18 +681,23 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - ["n/a" became a shelter and a camp](placeholder-is-a-shelter-and-a-camp.md)
 - [Plain departures were refused](plain-departures-are-refused.md)
 - [A planned departure with no year checked a guest out](planned-departure-checks-out.md)
+- [A possible death in a row that was left out did not cover a later entry](possible-death-in-a-left-out-row-is-forgotten.md)
 - [A wiped phone in a new district cannot release a lasting record](posted-phone-cannot-release.md)
 - [A posted phone's status did not name the news that it waited for](posted-phone-is-not-told-what-it-awaits.md)
 - [A phone in a new district cannot give out its own text](posted-writer-cannot-give-its-text.md)
+- [A prompt `release` freed no text](prompt-release-frees-no-text.md)
+- [`protect` reported a protection that the folder did not have](protect-reports-what-it-did-not-do.md)
 - ["Do not disclose" lapsed with no attacker](protection-is-narrower-than-matching.md)
 - [A stolen publisher alone can hide an edition](publisher-alone-hides-an-edition.md)
 - [About a hundred quick restarts ended a wiped phone's day of "catching up" in seconds](quick-restarts-end-the-wait-for-own-text.md)
+- [A drive that two readmitted volunteers had filled was refused](readmitted-volunteers-accuse-each-other.md)
 - [A repair took read errors for damage](reads-fail-during-a-repair.md)
 - [A device called a record unavailable just after it had read it](record-just-read-becomes-unavailable.md)
 - [Reading a record with over 8 MB of bodies dropped a phone's link](record-with-many-bodies-drops-the-link.md)
 - [A stocktake had the phone's own earlier hand-out taken off it again](recount-takes-own-amount-off-again.md)
 - [A recount has the amounts that its phone had shown taken off again](recount-takes-shown-amounts-off-again.md)
 - [After a recount, part of a lost sum that turns up counts twice](recount-then-part-of-a-sum-counts-twice.md)
+- [A drive that was filled again after damage restored no staff](refilled-drive-restores-no-staff.md)
 - [A report form that failed after its write was written again](refused-report-is-written-twice.md)
 - [A text that every neighbour had refused stayed on one disk after they had made room](refused-second-copy-is-never-offered-again.md)
 - [A refused `--undo-since` did not say that the device had been revoked](refused-undoing-hides-the-revocation.md)
@@ -623,10 +706,12 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A body that the family had rejected stayed her headline](rejected-death-stays-the-headline.md)
 - [After a wipe, a phone released a report that was never custodied](release-after-a-wipe.md)
 - [A released subject is kept for good](release-of-a-subject-never-takes-effect.md)
+- [Releasing a long trail crashes a phone at every start](released-trail-crashes-a-phone.md)
 - [A reload loses a visitor's unsent report](reload-loses-an-unsent-report.md)
 - [A full handheld hub could make a copy that lacked an edit](remade-copy-lacks-a-passed-over-edit.md)
 - [A phone with no copy could still give a wrong count that stood alone](remembered-count-gives-a-lone-wrong-count.md)
 - [After a repair, `take` brought back a removed account](removed-staff-return-after-a-repair.md)
+- [A removed volunteer became an administrator](removed-volunteer-becomes-administrator.md)
 - [`take` passed over boxes that a copy had renamed](renamed-boxes-are-not-taken.md)
 - [Renaming a stock or a place shows its twin](renamed-stock-shows-its-twin.md)
 - [Renaming a row that two shelters imported under an earlier release lists it twice](renaming-parts-twins-from-an-earlier-release.md)
@@ -643,6 +728,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [One lost block stopped a shelter whose drive was over half full](repair-on-a-tight-drive.md)
 - [After a repair, any visitor could become staff](repair-opens-the-desk.md)
 - [A repaired phone marks its old stand-ins a second time](repair-repeats-a-late-marker.md)
+- [A repair showed an erased person again](repair-shows-an-erased-person.md)
 - [A device with no room for its repair serves no reads](repair-without-room-serves-no-reads.md)
 - [After a repair that had waited for room, a phone's new writes were held back](repair-without-room-strands-new-writes.md)
 - [A repaired device can show a new session an older version once it has stopped waiting](repaired-device-stops-waiting.md)
@@ -665,6 +751,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Repeating `revoke` used up a shelter's rulings on a device](repeated-revoke-uses-up-its-rounds.md)
 - [A repeated `take` restores no staff accounts](repeated-take-restores-no-staff.md)
 - [A word that was replaced all through an export was ignored](replace-all-hides-an-edit.md)
+- [A record grows for ever with plain edits](replaced-notes-pile-up.md)
 - [A value that was written again and then replaced came back with its original](replaced-stand-in-comes-back.md)
 - [A device that had shown nothing called its own lone edit unavailable](replaced-text-counts-as-shown.md)
 - [A reply alerted nobody](reply-alerts-nobody.md)
@@ -675,6 +762,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A restart silently ended an open search](restart-empties-an-open-search.md)
 - [A restart forgets which records were read last](restart-forgets-the-last-read.md)
 - [A shelter that stopped just after a message arrived never announced it](restart-forgets-to-announce-a-message.md)
+- [A sighting's subject was never asked for again after a restart](restart-forgets-to-ask-for-a-subject.md)
 - [A restart undid a sign-out that was made on a full drive](restart-undoes-a-sign-out.md)
 - [An amount on an age that had been unset passed for the unsetting device's word](restarted-count-hides-its-amounts.md)
 - [A phone that restarts between passes never hands over a lost neighbour's sighting](restarts-strand-a-second-copy.md)
@@ -692,6 +780,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A full phone that is alone says "catching up" for days after a restore](restored-full-phone-catches-up-for-days.md)
 - [A restored laptop showed another district's count older than it had shown it](restored-laptop-shows-older-far-news.md)
 - [A kiosk stayed shut after a truck had restored its whole log](restored-log-leaves-the-kiosk-shut.md)
+- [A restored phone's amount drops out of other devices' pasts](restored-phones-amount-drops-out-of-pasts.md)
 - [A restored shelter says that it did not make its own writes](restored-shelter-disowns-its-writes.md)
 - [A restart made a restored shelter forget that it was behind, and nothing else could](restored-shelter-forgets-that-it-is-behind.md)
 - [A shelter that had lost its store gave a volunteer's number out again](restored-shelter-gives-a-number-twice.md)
@@ -700,11 +789,14 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A restored laptop called custodied writes uncustodied for hours](restored-writes-are-called-unsafe-for-hours.md)
 - [A cut transfer could be finished only from identical compressed bytes](resumed-load-assumes-identical-bytes.md)
 - [The same command with the same key is refused](retried-edit-is-called-different.md)
+- [A write that had been made was refused when it was sent again during an erasure](retry-is-refused-during-an-erasure.md)
 - [A retry was told that a lost write existed](retry-of-a-lost-write.md)
 - [A guest who had come back was not checked in](returned-guest-is-not-checked-in.md)
+- [A full phone kept a lease that it had returned, and never updated it again](returned-lease-is-kept-and-goes-stale.md)
+- [A returning crowd stalled a camp's keepers, and a keeper's sighting was lost with its phone](returning-crowd-stalls-the-keepers.md)
 - [Taking back "reunited" put a found woman on the missing list](reunited-cannot-be-undone.md)
 - [A different write with a used key was answered as a success](reused-key-drops-a-write.md)
-- [**Fix.** An import no longer copies the expiry. A note is hidden, when it is read, if the person whom its file put it under has expired. The copies that earlier releases wrote are ignored.](revived-person-loses-her-notes.md)
+- [Fix.** An import no longer copies the expiry. A note is hidden, when it is read, if the person whom its file put it under has expired. The copies that earlier releases wrote are ignored.](revived-person-loses-her-notes.md)
 - [A stolen shelter could end the fleet for good](revocation-cannot-be-undone.md)
 - [A revocation at a restored laptop was voided by an old annulment](revoke-after-a-restore-is-void.md)
 - [After 32 repeats, a revocation made no new ruling](revoke-after-many-repeats-does-nothing.md)
@@ -723,6 +815,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Revoking a laptop silenced phones that were never revoked](revoking-a-laptop-silences-other-phones.md)
 - [Revoking a shelter took its camps off the map, and published the people whom it had made expire](revoking-a-shelter-drops-its-positions.md)
 - [Revoking two vouchers flagged genuine reports, even where they were written](revoking-two-vouchers-flags-genuine-reports.md)
+- [The right passphrase was refused](right-passphrase-is-refused.md)
 - [A phone that is under half full takes no third copy](room-set-aside-takes-no-third-copy.md)
 - [Another fleet's newest roster export was refused after a restore](roster-export-after-a-restore-is-refused.md)
 - [An earlier roster export can undo a later one after a restore or a fast clock](roster-exports-in-the-wrong-order.md)
@@ -809,8 +902,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Sightings did not get through, though radio links could carry them](sightings-stop-at-the-edge-of-a-camp.md)
 - [A signature became a guest](signature-line-is-a-guest.md)
 - [An earlier program destroyed the writes in a newer folder](signed-pasts-kept-the-old-format-number.md)
+- [Camps that fell silent together raised no alert, and one that never reported had no metric](silent-camps-raise-no-alert.md)
 - ["North bank=skip" skips another row, against that row's own answer](skip-overrides-another-rows-answer.md)
 - [A version of a sheet that was skipped undoes a later one](skipped-version-undoes-a-later-one.md)
+- [The slip of an erased person's search still opened](slip-prints-an-erased-name.md)
 - [A very slow link was reset while a phone's writes were still arriving](slow-link-is-reset-while-it-works.md)
 - [A slow link to a fixed peer was dropped again and again](slow-link-stalls-a-phone.md)
 - [A small device took in more than it could index, and then failed every request](small-device-overfills.md)
@@ -821,8 +916,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A small full truck never carries a large bundle](small-truck-refuses-a-large-bundle.md)
 - [A small truck that is switched off at each stop never brings the rest of the editions](small-truck-stalls-on-editions.md)
 - [A truck that had been full brought a fourth shelter nothing](small-truck-starves-a-shelter.md)
+- [Forms and import plans showed a protected person without logging it](some-pages-show-a-protected-person-unlogged.md)
 - [A device whose key was gone or unreadable did not start, though its spare was sound](spare-key-is-not-used.md)
 - [A cookie copied from the camp's Wi-Fi gave staff rights](staff-cookie-copied.md)
+- [The desk said "Checked out" of a guest who stayed listed](stale-check-out-leaves-the-guest.md)
 - [A stale edit through the API can undo a check-out](stale-edit-undoes-a-check-out.md)
 - [A stale edit that names no version can fill in a field that was cleared since](stale-edit-with-no-version.md)
 - [An old copy of the fleet's key can give one camp a second number](stale-key-gives-one-camp-two-numbers.md)
@@ -849,6 +946,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A stocktake on a phone with no copy ignores its version](stocktake-with-no-copy-ignores-its-version.md)
 - [A stocktake on a phone with no copy takes old hand-outs off again](stocktake-with-no-copy.md)
 - [Revoking one laptop lost its volunteers' custodied writes](stolen-laptop-loses-custodied.md)
+- [An import that stopped had stored rows after the line that it named](stopped-import-names-the-wrong-line.md)
 - [A new enrolment ran on another fleet's store](store-of-another-fleet.md)
 - [A stranded hand-out was taken off the same device's later stocktake](stranded-hand-out-comes-off-a-later-stocktake.md)
 - [A lone device showed a count without its stranded hand-out](stranded-hand-out-gives-an-older-count.md)
@@ -875,8 +973,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A test read a card before its alert was raised](test-read-a-card-before-its-alert.md)
 - [A text that came by drive was not sent to the waiting family](text-by-drive-is-not-pushed.md)
 - [A count that was text left the totals](text-count-leaves-the-totals.md)
+- [A text was offered only once on a link that stayed up](text-is-offered-once-on-a-lasting-link.md)
 - [A report's text stays on three phones after its shelter and its truck are lost](text-stays-on-former-keepers.md)
 - [The browser replaced the offline page, moved a card, and cut a pasted text](the-browser-changed-what-was-on-the-page.md)
+- [The web said nothing of held-back news](the-web-says-nothing-of-held-back-news.md)
 - [A thief's box was trusted if it came before the revocation](thiefs-box-before-the-revocation.md)
 - [A thief's box was still trusted on a drive that had the thief's revocation](thiefs-box-is-still-trusted.md)
 - [A thief's positions outlasted the revocation, and went into ferry plans](thiefs-positions-steer-the-ferry.md)
@@ -894,6 +994,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A third copy can be late when it has to cross a repeater](third-copy-is-late-through-a-repeater.md)
 - [A write stays saved when its third holder has only its first place](third-holder-has-only-the-first-place.md)
 - [Thousands of strangers hide a likely match](thousands-of-strangers-hide-a-likely-match.md)
+- [A stocktake from a device that is ahead, a shelter's links, and a missing text](three-gaps-in-a-writes-past.md)
 - [A vehicle that heard two others linked to only one](three-trucks-in-a-line-never-link.md)
 - [A small hub refuses or drops a short text that it sent for](tight-hub-refuses-a-fetched-text.md)
 - [A timer showed a write without what it depended on](timer-shows-write-without-its-past.md)
@@ -914,6 +1015,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [After a ruling, a phone and the shelters put different values first](twin-changes-the-first-value.md)
 - [A guest's twin escaped the mark](twin-guest-escapes-the-mark.md)
 - [A guest's twin outlived a check-out](twin-guest-outlives-a-check-out.md)
+- [Two shelters' copies of one guest were two people](twin-guests-are-two-people.md)
 - [Two shelters that imported one roster, and each added a guest, had two rosters](twin-rosters-are-two-lists.md)
 - [A stock that both twins count as 70 is listed as 90](twin-stocktakes-add-hand-outs-back.md)
 - [A relative, a verdict or a long note brought back a twin](twins-are-merged-in-some-places-only.md)
@@ -950,8 +1052,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Undoing two stolen phones swapped their values for ever](undo-of-two-thieves-never-ends.md)
 - [An undo at a full shelter made a reunited person missing again](undo-on-a-full-shelter-revives-old-values.md)
 - [`revoke --undo-since` ignores a time's offset](undo-since-ignores-an-offset.md)
+- [`revoke --undo-since` skipped a record that the thief had hidden](undo-since-skips-a-hidden-record.md)
 - [Hand-outs that were logged during `revoke --undo-since` vanished from the count](undo-swallows-hand-outs.md)
 - [Undoing a thief's edit makes a handheld's earlier value a shelter's](undo-vouches-for-a-handheld.md)
+- [An erasure that was undone had deleted verdicts and the lines on *Sent*](undone-erasure-loses-desk-work.md)
 - [A guest whom a thief made up stayed on a family's card after the undo](undone-guest-stays-on-the-card.md)
 - [A thief's "Not them" still hid a match after it had been undone](undone-verdict-hides-a-match.md)
 - [A sighting with the status "still missing" counts its person as found](unknown-status-counts-as-found.md)
@@ -989,6 +1093,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A second laptop that is away from its camp made that camp's news look fresh](visiting-laptop-freshens-its-camp.md)
 - [A laptop in another camp was never told of custody](visiting-laptop-is-never-custodied.md)
 - [A visiting laptop kept trucks from being given a camp's writes](visiting-laptop-keeps-writes-from-trucks.md)
+- [The visitors' page stuck on a large draft, and lost its offline copy](visitors-page-sticks-or-loses-its-copy.md)
 - [A visitor's undated sighting buried a death](visitors-sighting-buries-a-death.md)
 - [A volunteer cannot join again once the first shelter's name is gone](volunteer-cannot-rejoin.md)
 - [A volunteer could write under a shelter's name](volunteer-takes-shelter-name.md)
@@ -1000,6 +1105,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Headings in Windows-1252 lost their columns](windows-headings-lose-their-columns.md)
 - [After a wipe, an accepted draft made a second record, and a warning went](wipe-forgets-an-acceptance.md)
 - [A wiped laptop's sighting did not answer its own report](wiped-laptop-cannot-answer-its-report.md)
+- [A wiped laptop showed a person whom another district had marked](wiped-laptop-forgets-another-districts-mark.md)
 - [A wiped laptop refused everything beside its own phones, after a map had moved its camp](wiped-laptop-of-a-moved-camp-waits.md)
 - [A wiped laptop refuses new reports until its whole history has crossed a thin link](wiped-laptop-takes-no-reports.md)
 - [A wiped laptop's writes stay saved among full phones](wiped-laptops-writes-stay-saved.md)
@@ -1012,6 +1118,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A truck that had lost its disk was not given a report's text again](wiped-truck-is-not-given-a-text-again.md)
 - [A write stays saved after vehicles are wiped, if only a drive joins them](wiped-vehicles-receipts-are-ignored-by-drive.md)
 - [A family's camp was not told that news had been withdrawn](withdrawn-news-was-not-announced.md)
+- [A device with partial knowledge made an undone erasure final](witness-with-partial-knowledge-overrules-an-undo.md)
 - [A workbook's number was read a thousandfold](workbook-number-is-read-a-thousandfold.md)
 - [A workbook's password was not named](workbook-password-is-not-named.md)
 - [After heavy damage, a new session's write does not depend on what the device had shown](write-after-a-repair-forgets-what-was-shown.md)
@@ -1021,6 +1128,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A write could travel without its writer's certificate](write-travels-without-its-certificate.md)
 - [A small phone that is its own hub was never told that its writes were lasting](writer-in-a-short-district-is-never-told-lasting.md)
 - [Writes that are whole on three disks stay saved](writes-on-three-disks-stay-saved.md)
+- [`--write-again` dropped what a later release had added](writing-again-drops-a-later-releases-part.md)
 - [Writing a stranded write again swallowed hand-outs, and made old news the latest](written-again-changes-its-meaning.md)
 - [An amount that was written again counted twice when the original turned up](written-again-counts-twice.md)
 - [A message that its recipient wrote again was never announced](written-again-message-is-silent.md)

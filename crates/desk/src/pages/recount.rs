@@ -124,7 +124,13 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(type
             visit.device.edit(twin, edit.clone(), shown, key).await?;
         }
         edit.version = serde_json::from_str(typed.get("version")).ok();
-        let written = visit.device.edit(&view, edit, typed.seen(), typed.key()).await?;
+        let mut written = visit.device.edit(&view, edit.clone(), typed.seen(), typed.key()).await;
+        // If an amount has come since the form was opened, the last recount stays beside this one. The device cannot
+        // keep that count and replace the note that was written with it, and the dispute says all that the note would.
+        if written.is_err() && edit.set.remove(stock::RECOUNT).is_some() {
+            written = visit.device.edit(&view, edit, typed.seen(), typed.key()).await;
+        }
+        let written = written?;
         let name = if view.kind == Some(Kind::Supply) { typed.get(ITEM) } else { &place.name };
         Ok(visit
             .wrote(&written, id.into(), say!("sent.edit", name = name), &listed_at(&view, &place))
