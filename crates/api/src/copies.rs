@@ -21,9 +21,11 @@ pub fn row_keys(camp: &str, guest: &str, row: Option<&str>, digests: &Digests) -
     row.into_iter().chain([&*format!("{digests} {guest}")]).map(|row| key(OF_A_ROW, camp, row)).collect()
 }
 
-/// Stands for what a row says, whichever of several namesakes it has become. It pairs nobody: see [`copies_among`].
+/// Stands for the person and the bed on a row, whichever of several namesakes' fields it has got. It pairs nobody: see
+/// [`copies_among`].
 pub fn cells_key(camp: &str, digests: &Digests) -> String {
-    key(OF_CELLS, camp, &digests.to_string())
+    let cells = [Cell::Id, Cell::Place, Cell::Name, Cell::Age, Cell::Sex, Cell::Bed].map(|cell| digests[cell]);
+    key(OF_CELLS, camp, &format!("{cells:?}"))
 }
 
 /// What guests have in common whose rows differ only in a bed, a date or notes. A guest's field has its name from their
@@ -69,7 +71,8 @@ pub fn copies_among(guests: &BTreeMap<EntryId, BTreeSet<String>>) -> BTreeSet<(E
     let is_free = |&(one, other): &(&EntryId, &EntryId)| {
         !paired.contains(&(one, other.record)) && !paired.contains(&(other, one.record))
     };
-    let moved = BTreeSet::from_iter(sharing(OF_CELLS).filter(is_free).map(|(one, other)| (one, other.record)));
+    let across_fields = sharing(OF_CELLS).filter(is_free).filter(|(one, other)| one.guest != other.guest);
+    let moved = BTreeSet::from_iter(across_fields.map(|(one, other)| (one, other.record)));
     let is_in_place = |&(one, other): &(&EntryId, &EntryId)| {
         !moved.contains(&(one, other.record)) && !moved.contains(&(other, one.record))
     };

@@ -129,12 +129,12 @@ fn an_erasure_names_every_copy_of_a_guests_row() {
     assert_eq!(json_of(&north, &["erasures"])[0]["entries"].as_array().unwrap().len(), 2);
 }
 
-/// Two shelters import two namesakes in opposite orders, and the one in bed 3 is erased. Returns the beds that it names.
-fn beds_erased_with_a_namesake_whose_row_moved() -> Vec<String> {
+/// Two shelters import two namesakes with a bed and a note, and North's in bed 3 is erased. Returns the beds named.
+fn beds_erased_with_namesakes(souths_rows: [&str; 2]) -> Vec<String> {
     let (mut north, south) = Laptop::two_camps();
-    for (desk, beds) in [(&north, [3, 7]), (&south, [7, 3])] {
+    for (desk, beds) in [(&north, ["3,", "7,"]), (&south, souths_rows)] {
         let rows = beds.map(|bed| format!("North,Gym,Ali Hassan,30,{bed}\n")).concat();
-        import(desk, "rosters", &format!("camp,place,name,age,bed\n{rows}"));
+        import(desk, "rosters", &format!("camp,place,name,age,bed,notes\n{rows}"));
     }
     let mut beds = Vec::new();
     for (roster, fields) in [&north, &south].into_iter().flat_map(|desk| records(desk, "roster")) {
@@ -151,14 +151,17 @@ fn beds_erased_with_a_namesake_whose_row_moved() -> Vec<String> {
 
 #[test]
 fn an_erasure_names_no_namesake_whose_row_changed_places() {
-    let beds = beds_erased_with_a_namesake_whose_row_moved();
-    assert!(!beds.is_empty() && beds.iter().all(|bed| bed == "3"), "{beds:?}");
+    for rows in [["7,", "3,"], ["7,fed", "3,fed"]] {
+        let beds = beds_erased_with_namesakes(rows);
+        assert!(!beds.is_empty() && beds.iter().all(|bed| bed == "3"), "{rows:?}: {beds:?}");
+    }
+    assert_eq!(beds_erased_with_namesakes(["3,fed", "7,fed"]), ["3", "3"], "rows in one order are still copies");
 }
 
 #[test]
 #[should_panic(expected = "the other copy is not named")]
 fn known_bug_an_erasure_names_the_copy_of_a_row_that_changed_places() {
-    assert_eq!(beds_erased_with_a_namesake_whose_row_moved(), ["3", "3"], "the other copy is not named");
+    assert_eq!(beds_erased_with_namesakes(["7,", "3,"]), ["3", "3"], "the other copy is not named");
 }
 
 #[test]
