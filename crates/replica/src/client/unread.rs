@@ -136,7 +136,7 @@ impl Unread<'_> {
         // `seen` has no fields. It may name an update for a short value that was read beside a text that had not come.
         // Naming it in an edit of the text alone replaces that, as do a stand-in and an undoing.
         let is_clients = !draft.set.keys().any(|name| original_in(name).is_some() || name.starts_with(RESTORED));
-        let is_of_one_field = rewritten_fields(draft).count() == 1;
+        let is_of_one_field = rewritten_fields(draft).count() == 1 && draft.add.is_empty();
         let values = fields.clone().flat_map(|(_, field)| &field.values);
         let with_short_values =
             BTreeSet::from_iter(values.filter(|it| matches!(it.slot, Slot::Short(_))).map(|it| it.by));
@@ -273,6 +273,16 @@ mod tests {
             bed.devices[DESK].local().own_copy(report).unwrap().fields["text"].values.len()
         });
         assert_eq!(texts_left, [2, 2, 1]);
+    }
+
+    #[test]
+    fn an_edit_that_also_adds_an_amount_leaves_an_unread_text() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let rice = bed.create(PHONE, json!({"quantity": 100, "text": noise(1, 30_000)}));
+        bed.meet_until(PHONE, DESK, |devices| devices[DESK].log.heads().has(rice));
+        assert_eq!(bed.read(DESK, rice).unwrap().pending, ["text"]);
+        let edit = json!({"set": {"text": "Damp"}, "add": {"quantity": -5}, "seen": [rice]});
+        assert_eq!(bed.edit(DESK, rice, edit).spared, [("text".into(), [rice].into())].into());
     }
 
     #[test]
