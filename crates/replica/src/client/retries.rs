@@ -331,6 +331,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "later keys")]
+    fn known_bug_a_ring_of_format_15_that_opens_with_less_capacity_answers_the_latest_keys() {
+        let mut disk = MemoryDisk::new(24_000_000);
+        (1..=3529).for_each(|seq| note_slip(&mut disk, seq));
+        disk.save(Table::Retries, b"count", &3529_u64);
+        disk = with_capacity(&disk, 16_000_000);
+        for last in 3530..10_000 {
+            note_slip(&mut disk, last);
+            if last % 499 == 0 {
+                assert_answers_the_latest(&disk, last);
+            }
+        }
+    }
+
+    #[test]
     fn a_retry_may_gain_or_lose_the_note_that_settles_a_dispute() {
         let (mut disk, id) = (small_disk(), UpdateId::default());
         let digests = |set| {
