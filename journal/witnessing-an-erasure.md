@@ -38,12 +38,12 @@ We put the old bugs back, as the planted bugs `witness-part-of-a-drive` and `wit
 It caught the second in none of 50 at first, because the confirmer's own phones told it of the undo, and it then refused to confirm. The worlds now switch off its whole camp, and 6 of 50 with two losses catch it.
 
 As the fix grew, we played 4,024 worlds with `--crossed-undos`, `--erasures` or both, some of them harsh, with tiny disks or with districts. None broke `Hidden` or `Destroyed`.
-Four broke other clauses, and break them on 0.3.0 too. We did not trace them:
+Four broke other clauses, and break them on 0.3.0 too. They were looked at later, as the links tell:
 
 | world | clauses | what it looks like |
 | --- | --- | --- |
-| `--tiny-disks --erasures`, 3009, and one with crossed undos | `Survives`, `Dependencies` | In the first, a shelter is truncated just after it has edited a record whose only other holder is then lost |
-| One with crossed undos and two losses | `Identical` | A full phone of 468 KB that has changed camp ends with an older copy |
-| One with districts and a headquarters | `Arrives`, `Identical` | The standby headquarters never shows some writes |
+| `--tiny-disks --erasures`, 3009, and one with crossed undos | `Survives`, `Dependencies` | [A shelter is truncated](bugs/truncated-shelter-shows-older-than-its-past.md) just after it has shown an update whose only other holder is lost |
+| One with crossed undos and two losses | `Identical` | A full phone of 468 KB that has changed camp [ends with an older copy](bugs/full-phone-misses-one-small-edit.md) |
+| One with districts and a headquarters | `Arrives`, `Identical` | The standby headquarters [never shows most writes](bugs/standby-dialled-only-by-phones-stays-empty.md) |
 
 The worlds with crossed undos have been drawn differently since, so their seeds are not given.

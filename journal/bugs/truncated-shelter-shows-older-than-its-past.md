@@ -12,6 +12,10 @@ This is [the past that no peer in range remembers](past-that-no-peer-in-range-re
 
 **A related gap, now fixed.** `Evidence::gather` took a disk with no trace of another device to have shown only its own writes, even if the damage had taken those traces. Such a device showed its own records at once, without others' edits. A lack of traces now counts only if the state or the notices are whole, and otherwise the device waits for a neighbour's whole log. A device that has never met another and loses part of both tables therefore needs `carry-on`. If the store's tally of its tables is lost too, a table that still has rows is taken as whole, since a lone laptop would otherwise withhold records that are all intact. The gap remains if such damage spares some rows of those tables and takes every trace. The test is `a_laptop_whose_damage_took_every_trace_of_other_devices_waits_for_a_neighbour`.
 
+**It also breaks `Survives`.** Hostile world 3009 (`--tiny-disks --erasures`) and a world with crossed undos shrink to the same two losses: a shelter shows an update, its writer is destroyed, and the shelter is truncated. Both pass without either loss, and with a wipe in place of the truncation.
+The repaired shelter's next write is shown in other camps without the lost update, and a phone's edit that follows it becomes lasting. The checker counts the lost update in that edit's past, so it reports `Survives`, with `Availability` or `Dependencies`. The marked edit itself is shown at the shelters, and no marked write is lost.
+We did not read the rows that were left, so we do not know whether the shelter had forgotten the update, or left it out as one that may have been on its disk alone. The open story `mark-rests-on-what-a-truncated-shelter-had-shown` shows this, with 12 of its first 24 seeds. Another 9 show [an edit without its create](edit-is-shown-without-its-held-back-create.md).
+
 **Attempts.** [Two attempts](../attempts/order-after-heavy-damage.md), waiting for `carry-on` and closing that gap, left both stories failing.
 
 **Test.** The open story `truncated-shelter-shows-older-than-its-past` is expected to fail. `truncated-phone-writes-without-its-past`, which is cut down from world 1177, was mended by [the rule for a device's own lost writes](write-overtakes-its-writers-lost-write.md).
