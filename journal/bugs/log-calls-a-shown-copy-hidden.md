@@ -10,4 +10,4 @@ Status: fixed
 
 **What it cost.** Staff must erase such a copy themselves, as in 0.3.0.
 
-**Test.** `an_order_without_copy_keys_lists_a_guests_copy_as_hidden_only_if_it_is` in `crates/replica/src/erasure/kin_tests.rs`.
+**Test.** `an_order_without_copy_keys_lists_a_guests_copy_as_hidden_only_if_it_is` in `crates/replica/src/erasure/kin_tests.rs`. It checks the rule, but passes without the fix too, so a test that fails without it is still owed. The tester's case, on real processes with release 0.3.0, broke before the fix and holds with it.
