@@ -1023,3 +1023,59 @@ This review is model-made, by a model that wrote none of these changes. It cover
 | `ops-cannot-revoke-new-volunteer` and `ops-cannot-revoke-late-device`, in `journal/attempts/outside-cases-release-0-3-0.patch` | AS STRICT. The old set-up could no longer write, since the device had locked itself. The limit of 25 seconds and the verdict are the same. Both held when they were run. In a copy with the second revocation left out, both were broken within 2 seconds, so they can fail |
 | `crates/lab/tests/desk/doubtful_cells.rs`, `crates/lab/tests/desk/places.rs` and `crates/replica/src/sync/handover.rs` | STRICTER. They only gain expected failures, each with its own message |
 | `crates/check/src/judging/carried.rs` and `crates/check/src/judging/holders.rs`, since `c3f2551` | The twenty-eighth review's verdict stands, and is repeated here under the full paths. They are AS STRICT where no erasure is confirmed: a shelter may drop a text only after a confirmation, and `Destroyed` judges every tombstone. A headquarters is no home for *lasting* |
+
+## A thirty-second review: the first fixes after release 0.3.0
+
+This review is model-made, by a model that wrote none of these changes. It covers `9632559a` to `fc811f27`, by reading. The gap that it names in `sim/mod.rs` has been closed: a `rollback` again puts back the whole disk.
+
+| change | verdict |
+| --- | --- |
+| `crates/check/src/judging/erasures.rs` | Stricter. The old judge counted a refused ruling as taken. Every excuse now rests on a subset of what it did: rulings that were accepted or are unanswered. A confirmation must be of the same erasure as the order, and where every commit is seen, destruction needs a witness, whom `check_witness` judges. One trigger is narrower: `check_not_erased` skips a record whose only orders were refused. A device that calls such a record erased already breaks `Hidden`, so nothing is let through |
+| `crates/check/src/history.rs`, `crates/check/src/judging/mod.rs`, `crates/check/src/recording/clients.rs`, `crates/check/src/recording/disks.rs`, `crates/check/src/recording/erasures.rs` | Stricter. They only add the events `Decided`, `StoredUndo` and `Witnessed`. No earlier event is dropped |
+| `crates/check/tests/judge.rs` | As strict. Three tests are added |
+| `crates/lab/src/hostile/erasures.rs` | As strict. The one changed line is an import. `cross_an_undo` is new |
+| `crates/lab/src/hostile/world.rs` | As strict. The one changed line makes `harm` public. The flag is tested before its random draw, so each old seed keeps its world |
+| `crates/lab/src/sim/mod.rs` | **Kept, with a gap.** A wipe is as harsh as before. A `rollback` now keeps the device's mementos, so it plays an older folder, where it used to play an older image of the whole disk. That is a milder fault. No old assertion was loosened for it, and the old code passed the same worlds without mementos. But no story or hostile world can now play a whole older disk, nor a folder that is restored at another path. So the claim in `witness.rs`, that its first two grounds need no memento, has no cover there. Add a rollback that also puts back the mementos |
+| `crates/replica/src/testbed.rs` | As strict. A restart keeps mementos and a wipe clears them, as on a real host |
+| `known_bug_a_laptop_on_an_older_copy_of_its_disk_doubts_its_marks` in `crates/replica/src/repair/limit_tests.rs` | As strict. It clears the mementos, so it has the old trigger and the old assertion |
+| `a_phone_may_leave_only_once_its_writes_are_on_three_other_devices`, `shelters_that_leave_never_count_on_each_other` and `an_archive_covers_a_device_only_if_it_has_every_write_and_text`, moved from `crates/replica/src/leaving.rs` to `crates/replica/src/leaving/tests.rs` | As strict. The steps and expected values are the same. They now ask `permit`, which is what the command asks |
+| `check_folders` in `crates/cli/tests/cli/upgrades.rs` | As strict. Formats before 15 must still have secrets in all three files. Format 15 is new, and must have them in none |
+| `a_desk_of_format_14_keeps_its_mark_twins_tray_and_saved_search_in_its_folder_and_on_its_drive` | As strict. Its body moved unchanged into `check_desk` |
+| `crates/desk/src/exchange/sheets/tests.rs` | As strict. The new fate `PerhapsErased` is written `x`, as any left-out row is. No expected string changed |
+| `crates/replica/src/erasure/destruction_tests.rs`, `crates/replica/src/erasure/tests.rs`, `crates/cli/tests/cli/locks.rs` | As strict. `copy_of` moved unchanged, helpers became visible, and two tests are added |
+| `amounts_that_come_while_a_count_is_being_put_back_still_count` in `crates/replica/src/membership/undoing/mod.rs` | As strict. It calls `put_back` with the same sum, and expects the same count |
+| `a_day_is_all_of_the_local_day_and_an_offset_is_believed` in `crates/desk/src/seen.rs` | As strict. It gives the same offset through the new type |
+| `crates/sheets/src/date.rs`, `crates/sheets/tests/reading.rs`, `crates/cli/tests/cli/ending.rs`, `crates/cli/tests/cli/rulings.rs`, `crates/lab/tests/desk/unread.rs`, `crates/lab/tests/lab/erasures.rs`, `scripts/planted-bugs`, `check.sh` | As strict. Cases, planted bugs and one package are added, and none is removed |
+
+## A thirty-third review: the core, and then the desk and accounts, up to `035eeabd`
+
+These two tables are model-made, each by a model that wrote none of these changes, by reading. Since then, `assert_has_staff_and_tray` tries both spellings, and the test of crossed undos plays twice the seeds, so that it meets the older folder as often as before.
+
+| change | verdict |
+| --- | --- |
+| `crates/check/src/judging/order.rs` | WEAKER BY ONE NARROW EXCUSE, and the old check was wrong there. A `carry-on` before the closing requests already ended all of a repaired device's memory. One among them now excuses only a remembered update that no disk has, at that device. Updates in its session's past are still owed. No made-up history tests the excuse's limit |
+| `crates/check/src/judging/erasures.rs` | STRICTER. It only gains `check_confirmed_are_final` |
+| `crates/lab/src/hostile/erasures.rs` and `crates/lab/src/hostile/world.rs` | NOT AS STRICT FOR A GIVEN SEED. On odd seeds, a `rollback` of the witness that is also the orderer becomes a `wipe`, to avoid the open bug in `orderer-on-an-older-disk-overrules-its-undo.story`. The old fault, which kept the mementos, is now played only on even seeds, so it takes twice the seeds to meet it as often. Writing `keeps-mementos` in just those odd worlds would keep it. The confirmer's whole camp is now switched off and the undoer is elsewhere. That crosses more undos, but this scene no longer has a phone or second laptop of that camp bring the undo to the confirmer |
+| `crates/lab/src/sim/mod.rs`, `crates/lab/src/settings.rs` and `crates/lab/src/story/parse.rs` | HARSHER by default: a `rollback` now also puts back older mementos. `keeps-mementos` gives the old fault |
+| `crates/lab/src/engine/island.rs` and `crates/lab/src/device.rs` | STRICTER. They add the check that a cache keeps only what its hub watches, for its first 512 records |
+| `crates/vault/src/lib.rs`: `a_password_that_is_replaced_or_removed_opens_nothing_but_the_last_one_stays` has gone | AS STRICT, for a changed rule. `a_password_that_is_replaced_or_withdrawn_opens_nothing_and_the_vault_stays_protected` keeps the checks on replaced and removed passwords. The last password can now go, and the test demands that the vault stays protected and that the fleet's key opens it. It checks that the last holder is unlisted, but does not try that password again |
+| `crates/replica/src/erasure/destruction_tests.rs` | STRICTER. The expected failure keeps its assertions and message, and signs its edit as 0.3.0 did, since the API now refuses it. A new test demands that refusal |
+| `crates/replica/src/client/unread.rs` | AS STRICT, as far as the diff shows. One assertion of an empty `replaced` is rewritten, and several tests are added |
+| `crates/replica/src/extensions/tests.rs`, `crates/replica/src/tests/golden.rs` and `crates/replica/src/tests/signed_pasts.rs` | AS STRICT. They sign through `WellFormed::check`, and no assertion or golden byte changes |
+| `crates/lab/src/sim/disk.rs`, `crates/replica/src/testbed.rs`, `crates/replica/src/repair/tests.rs`, `crates/replica/src/custody/lowered_bar_tests.rs`, `crates/replica/src/member/releases.rs`, and `early_pinning.rs`, `repair_wait.rs`, `derived.rs` and `mod.rs` in `crates/replica/src/storage/migrations` | AS STRICT. Only an import, an argument's type or a field's name changes |
+| `scripts/planted-bugs` | AS STRICT. `show-an-erased-record` follows a renamed field |
+| `packaging/prometheus/floodline.rules.test.yml` and nine stories | STRICTER. They are only added to. One story is an expected failure |
+
+| change | verdict |
+| --- | --- |
+| `a_password_that_is_replaced_or_removed_opens_nothing_but_the_last_one_stays` has gone from `crates/vault/src/lib.rs` | AS STRICT. `a_password_that_is_replaced_or_withdrawn_opens_nothing_and_the_vault_stays_protected` keeps the checks of a replaced and a removed password. It adds that no name shows, and that a vault with no password left opens only to the fleet's key. The refusal to remove the last password has moved to the node. `crates/cli/tests/cli/locks.rs` still checks it at the desk, and that the password opens the folder beforehand |
+| `an_account_from_before_there_were_roles_is_an_administrators` has gone from `crates/desk` | AS STRICT. It is in `crates/node/src/accounts.rs`, under the same name, and checks a missing and a null role |
+| `crates/cli/tests/cli/locked_release.rs`, `assert_has_staff_and_tray` | WEAKER in one case, and stricter in another. The fixture's account has a separate accent, and the test now signs in only with the composed one. No test still signs in to an earlier release's account by its own spelling. To mend it, try both `Jose%CC%81` and `Jos%C3%A9` |
+| `crates/cli/tests/cli/following.rs` | AS STRICT. The list is still exact, and has the record that a restore must now send again. A further page must be empty and not rewound |
+| `crates/cli/tests/cli/locks.rs` | AS STRICT. Only the set-up changes: it names the roles, since a new account is now a volunteer's. Bo is a caseworker in the first test, which is the least role that unlocks |
+| `crates/cli/tests/cli/roles.rs`, `PUBLIC` | AS STRICT. `POST /unlock` is a new route of an unlocked desk, and only redirects. No earlier route has changed lists |
+| `a_role_changes_at_once_and_the_last_administrator_stays`, in `crates/cli/tests/cli/roles.rs` | AS STRICT. The new default role is checked from both sides. The reset no longer sends `role_if_new=admin`, but `crates/cli/tests/cli/accounts.rs` checks that such a form is refused for a name that is taken. No test sends `existing=yes` together with `role_if_new` |
+| `crates/cli/tests/cli/store.rs`, `check_upgrade` | AS STRICT. The exact format is now 16 |
+| `a_mark_that_is_held_back_counts_though_its_record_shows_none`, in `crates/desk/src/privacy.rs` | AS STRICT. The list of bearers is still exact. `bearers` no longer returns an agreement, so there is none to check |
+| `a_request_not_to_disclose_counts_while_it_waits_and_outlasts_its_card`, in `crates/lab/tests/desk/visitors.rs` | STRICTER. The count is still exact, with the entry that keeps the discarded card's request. She must still be hidden, and the accepted record must now have the mark itself |
+| `crates/cli/tests/cli/access_log.rs`, `crates/cli/tests/releases/camp.sh`, `crates/desk/src/exchange/sheets/tests.rs`, `crates/lab/tests/desk/erasing.rs`, `crates/lab/tests/desk/laptop.rs` and `crates/lab/tests/desk/random_casework.rs` | AS STRICT. Helpers become public or follow a changed signature, and the fixture's script ignores a failed `kill` at its exit. No assertion changes |

@@ -68,8 +68,8 @@ fn assert_has_staff_and_tray(site: &Site) {
         ["/sighting", "/missing", "/staff"]
             .map(|page| browse(api, &format!("GET {page}"), &cookie, "").contains("200 OK"))
     };
-    let roles = ["Val", "Jos%C3%A9", "Amy"].map(opens);
-    assert_eq!(roles, [[true, false, false], [true, true, false], [true; 3]]);
+    let roles = ["Val", "Jose%CC%81", "Jos%C3%A9", "Amy"].map(opens);
+    assert_eq!(roles, [[true, false, false], [true, true, false], [true, true, false], [true; 3]]);
     until("the tray has the draft", || site.page("desk", "/tray").contains("Tomas Berg"));
 }
 

@@ -14,7 +14,7 @@ fn worlds_with_erasures_keep_every_promise() {
 
 #[test]
 fn worlds_in_which_undos_cross_confirmations_keep_every_promise() {
-    let trial = hostile::trial(0..24, Draw { crossed_undos: true, ..Draw::default() }, || {}).unwrap();
+    let trial = hostile::trial(0..48, Draw { crossed_undos: true, ..Draw::default() }, || {}).unwrap();
     assert_eq!(trial.failures, Default::default());
     assert!(trial.verdict.cases(Clause::Hidden) > 100, "it was hardly put to the test:\n{}", trial.verdict);
 }
