@@ -274,7 +274,7 @@ impl Device {
     }
 
     fn log_reserve(&self) -> LogReserve {
-        LogReserve::in_folder(&self.folder.path, crate::store_key(&self.folder.enrolment))
+        LogReserve::in_folder(&self.folder.path, crate::store_key(&self.folder.enrolment), self.folder.settings.cap)
     }
 
     /// Between two turns, serves one background request if it may, and otherwise sleeps until there is work.

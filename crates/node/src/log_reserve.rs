@@ -16,9 +16,9 @@ use crate::{AccessEvent, Act, DeskRows};
 const FILE: &str = "store-log-reserve";
 const PURPOSE: &str = "floodline 2027 reserve of the access log";
 /// An event takes about 130 bytes.
-const BYTES: usize = 128 << 10;
-/// The rest is kept for the acts that are `ESSENTIAL`.
-const BYTES_FOR_ANY_ACT: usize = BYTES / 2;
+const MAX_BYTES: usize = 128 << 10;
+/// The file counts towards the device's capacity, of which it takes at most this part.
+const SHARE: u64 = 128;
 /// These are refused if they cannot be kept. Staff must still sign in and search, so any other may wait in memory alone.
 const ESSENTIAL: [Act; 2] = [Act::SawProtected, Act::UsedApi];
 
@@ -33,10 +33,12 @@ pub struct LogReserve {
     used: usize,
     /// Zero if the file cannot be read.
     length: usize,
+    /// The length that suits the device's capacity. The second half is kept for the acts that are `ESSENTIAL`.
+    wanted_length: usize,
 }
 
 impl LogReserve {
-    pub fn in_folder(folder: &Path, key: Key) -> Self {
+    pub fn in_folder(folder: &Path, key: Key, capacity: u64) -> Self {
         let path = folder.join(FILE);
         let file = fs::read(&path).unwrap_or_default();
         let (mut rows, mut rest) = (Vec::new(), &file[..]);
@@ -46,7 +48,8 @@ impl LogReserve {
             rows.push(row);
             rest = after;
         }
-        Self { path, key, rows, used: file.len() - rest.len(), length: file.len() }
+        let wanted_length = (capacity / SHARE).min(MAX_BYTES as u64) as usize;
+        Self { path, key, rows, used: file.len() - rest.len(), length: file.len(), wanted_length }
     }
 
     /// Adds its events to the log, unless they are there.
@@ -56,12 +59,13 @@ impl LogReserve {
 
     /// Makes the file, or empties it once the store has committed its events.
     pub fn renew(&mut self) {
-        if self.used == 0 && self.length == BYTES {
+        if self.used == 0 && self.length >= self.wanted_length {
             return;
         }
+        let length = self.wanted_length.max(self.length);
         let synced = || self.path.parent().map_or(Ok(()), floodline_platform::sync_folder);
-        match self.write_at(0, &vec![0; BYTES]).and_then(|()| synced()) {
-            Ok(()) => (self.rows, self.used, self.length) = (Vec::new(), 0, BYTES),
+        match self.write_at(0, &vec![0; length]).and_then(|()| synced()) {
+            Ok(()) => (self.rows, self.used, self.length) = (Vec::new(), 0, length),
             Err(error) => tracing::warn!(%error, "if the drive fills, staff will not be shown protected people"),
         }
     }
@@ -73,7 +77,7 @@ impl LogReserve {
             let event = postcard::from_bytes::<AccessEvent>(&row.1);
             let is_essential = event.is_ok_and(|event| ESSENTIAL.iter().any(|act| act.name() == event.act));
             has_an_essential |= is_essential;
-            if is_essential || self.used + bytes.len() < BYTES_FOR_ANY_ACT {
+            if is_essential || self.used + bytes.len() < self.length / 2 {
                 bytes.extend(
                     postcard::to_stdvec(&Sealed::new(PURPOSE, &self.key.0, &row)).expect("bytes always encode"),
                 );
@@ -111,7 +115,7 @@ mod tests {
     #[test]
     fn a_view_of_a_protected_person_is_kept_or_refused_and_other_acts_are_never_refused() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || LogReserve::in_folder(folder.path(), Key([7; 32]));
+        let open = || LogReserve::in_folder(folder.path(), Key([7; 32]), 1 << 30);
         let mut reserve = open();
         assert!(reserve.keep(event(Act::SawProtected, 0)).is_err() && reserve.keep(event(Act::SignedIn, 0)).is_ok());
 
@@ -127,6 +131,6 @@ mod tests {
         assert_eq!(events.iter().filter(|it| it.1.as_ref().unwrap().act == "saw_protected").count(), kept);
         assert!(!fs::read(folder.path().join(FILE)).unwrap().windows(4).any(|it| it == b"Noor"));
         open().renew();
-        assert_eq!((open().used, open().length), (0, BYTES));
+        assert_eq!((open().used, open().length), (0, MAX_BYTES));
     }
 }

@@ -67,7 +67,9 @@ fn run(command: &mut Command, input: &[u8], deadline: Instant) -> io::Result<Vec
     if !output.status.success() {
         return Err(io::Error::other(format!("systemd-creds: {}", String::from_utf8_lossy(&output.stderr).trim())));
     }
-    written.map(|()| output.stdout)
+    // A program that succeeds without reading its input may or may not have exited before the write.
+    written.or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })?;
+    Ok(output.stdout)
 }
 
 #[cfg(test)]

@@ -186,8 +186,11 @@ fn a_write_that_was_made_before_an_erasure_is_answered_as_before_when_it_is_sent
     let mut bed = valley();
     let ana = bed.create(NORTH, json!({"name": "Ana Ruiz"}));
     let edit = |key: &str| Request::Edit(ana, serde_json::from_value(json!({"set": {"age": 4}, "key": key})).unwrap());
-    let first = bed.ask(NORTH, edit("first"));
+    let Reply::Written(first) = bed.ask(NORTH, edit("first")) else { panic!("not written") };
     bed.erase(NORTH, &[ana.into()]);
-    assert_eq!(bed.try_to_ask(NORTH, edit("first")), Ok(first));
+    assert_eq!(
+        bed.try_to_ask(NORTH, edit("first")),
+        Ok(Reply::Written(floodline_api::Written { retried: true, ..first }))
+    );
     assert_eq!(bed.try_to_ask(NORTH, edit("second")), Err(Refusal::Erased));
 }
