@@ -196,8 +196,9 @@ mod tests {
         assert!(bed.devices[PHONE].outbox.get(record).is_some(), "the release has come too late to show anything");
         // Stands in for the receipts of two more shelters, with which the write leaves the outbox.
         let phone = &mut bed.devices[PHONE];
-        phone.outbox.advance(&mut *phone.cx.disk, record, crate::custody::Standing::Settled, &Default::default());
-        phone.note_view_moved();
+        let mut included = crate::version::HighWaterMarks::default();
+        included.add(record);
+        phone.outbox.advance(&mut *phone.cx.disk, record, crate::custody::Standing::Settled, &included);
         phone.clear_outbox();
         assert!(phone.outbox.get(record).is_none());
         assert!(phone.cache.pinning(record).is_some());
