@@ -21,6 +21,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Charging simulated devices for computing](charging-for-computing.md)
 - [Changes to the fault tests, reviewed](checker-reviews.md)
 - [Checking release 0.3.0 from outside](checking-release-0-3-0.md)
+- [Checking the first fixes after release 0.3.0](checking-the-first-fixes-after-0-3-0.md)
 - [Checking the promises](checking-the-promises.md)
 - [Comparing names part by part](comparing-names.md)
 - [Confirming each position once](confirming-positions-once.md)

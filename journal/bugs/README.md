@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-1055 are fixed and 55 are open. A fix has been tried for 30 of the open ones, which are marked "tried" or "partly fixed".
+1057 are fixed and 64 are open. A fix has been tried for 30 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -11,9 +11,11 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Writes stay unmarked when a crew and half the load move every day](busy-camps-writes-stay-unmarked.md)
 - [Phones and vehicles drop fetched texts and logged editions without receipts](cached-copies-go-without-receipts.md)
 - [A change to a draft that 0.2.0 accepted is not called late](change-after-an-old-acceptance-is-not-late.md)
+- [An erased guest's copy is shown again when its roster's camp changes](changed-camp-shows-an-erased-guests-copy.md)
 - [A camp of 200 that loses its laptop under a backlog takes minutes to recover](crowd-loses-its-laptop-under-a-backlog.md) (partly fixed)
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
 - [A time that had lost its seconds made a new row](dropped-seconds-make-a-new-row.md) (partly fixed)
+- [A shelter shows an edit alone, while the record's create is held back for a lost update](edit-is-shown-without-its-held-back-create.md)
 - [A false claim can make a phone's copy of a busy record differ](false-claim-without-advice.md) (tried)
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
 - [A fetch can bring a subject that is larger than its stated limit](fetch-passes-its-stated-limit.md)
@@ -22,7 +24,9 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [With a forger in the camp, a write can be late to reach three disks](forger-delays-a-write.md)
 - [In a full camp, a new write gets too few copies while spare ones have the room](full-camp-makes-too-few-copies.md) (partly fixed)
 - [A shelter on a full drive hands nothing to a laptop behind NAT that is not a hub](full-drive-gives-nothing-to-a-peer-behind-nat.md) (partly fixed)
+- [A phone that is full of its own records misses one small edit for good](full-phone-misses-one-small-edit.md)
 - [A full phone that only drives reach goes on showing an older version](full-phone-stays-stale-when-only-drives-come.md) (partly fixed)
+- [A nearly full phone's write stays saved, though three devices have it](full-phones-write-stays-saved.md)
 - [A repaired device on a full drive cannot catch up with its camp](full-repaired-device-cannot-catch-up.md) (tried)
 - [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md) (tried)
 - [With one or two shelters, a full truck stops carrying though phones have room](full-truck-stops-though-phones-have-room.md) (partly fixed)
@@ -33,11 +37,13 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
 - [A sighting's mark waits for a subject that its writer never showed](mark-waits-for-a-subject-that-was-never-shown.md)
 - [A device that joins at one camp and is set up at another labels its places with the first](moved-handheld-labels-places-with-its-first-camp.md) (partly fixed)
+- [Two namesakes were paired with each other's copies](namesakes-are-paired-crosswise.md)
 - [A device answers nothing while it tries again at a repair that had no room](no-answers-during-a-repair-try.md)
 - [No ruling undoes what a publisher and its witness have forged](no-ruling-undoes-a-forged-edition.md) (partly fixed)
 - [One record that needs advice holds up all of a phone's others](one-record-that-needs-advice-holds-up-a-phone.md)
 - [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md) (tried)
 - [A phone drops another district's summary that no shelter has](phone-drops-a-foreign-summary-that-no-shelter-has.md)
+- [A phone with no copy of a record leaves a short value that an edit names](phone-with-no-copy-leaves-a-seen-value.md)
 - [Phones had not left a hung hub after 45 seconds](phones-stay-with-a-hung-hub.md)
 - [A posted phone's write is placed and published again](posted-phones-write-is-placed-twice.md)
 - [A record took over 99 hours to be whole at three shelters](record-is-days-late-to-three-shelters.md) (not reproduced)
@@ -48,12 +54,15 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
 - [A phone's search times out behind its camp's summaries](search-times-out-behind-summaries.md)
 - [An erasure mistakes whose marks a guest with a slash in their id has](slash-in-a-guests-id.md)
+- [A password that no account has passes for that of the account with its name](stale-password-passes-for-an-accounts.md)
+- [An empty standby that only small phones dial never fills](standby-dialled-only-by-phones-stays-empty.md)
 - [A phone showed a sighting, and called its subject unavailable](subject-is-unavailable-at-the-end-of-a-valley.md)
 - [A text that was written together with another guest's is not destroyed](text-shared-with-another-guest-is-not-destroyed.md)
 - [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
 - [Asks for notes from afar kept texts in their camps](texts-stay-put-in-an-untidy-province.md) (partly fixed)
 - [A title in a list of one or two columns becomes a person](title-in-a-narrow-list.md) (partly fixed)
 - [An edit that a phone never showed can make a record that it just read unavailable](unshown-edit-ends-a-recent-lease.md)
+- [An upgrade with less capacity forgets recent retry keys](upgrade-with-less-capacity-forgets-recent-keys.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
 - [A write stays on a truck once damage has taken its signature and the segment before it](whole-write-stays-on-a-damaged-truck.md) (partly fixed)
 - [A search costs more the wider the roster that it hits](wide-roster-slows-its-searches.md)
@@ -504,6 +513,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A lone phone cannot read sightings that it has just listed](listed-records-lack-their-subjects.md)
 - [The staff's lists did not say that news was held back, or that links were lacking](lists-do-not-say-what-they-lack.md)
 - [Locking the desk left another tab's roster on the screen](lock-leaves-a-roster-on-screen.md)
+- [The log of erasures called a guest's copy hidden while the kiosk showed it](log-calls-a-shown-copy-hidden.md)
 - [A block of the log that was lost while the device ran was folded into the database](log-damaged-while-running.md)
 - [A log that could not be written stopped the device](log-stops-the-device.md)
 - [A lone laptop said that its writes were on other disks](lone-laptop-miscounts-only-here.md)
@@ -617,6 +627,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Ordinary stocktakes were refused, or made a dispute](ordinary-stocktakes-are-refused.md)
 - [A write that has been written again stays saved on its writer](originals-stay-saved.md)
 - [A repaired laptop's drives cannot be taken whole if bundles outlive their segment](orphan-bundles-close-kiosks.md)
+- [A volunteer with the other spelling of a name cost an administrator his password](other-spelling-withdraws-a-password.md)
 - [Others' edits stop a phone's own writes](others-edits-stop-a-phones-writes.md)
 - [Other devices' rosters took the room for a phone's own writes](others-rosters-take-the-room-for-own-writes.md)
 - [The desk's overlap of pages could skip all of a hub's hits](overlap-of-pages-skips-the-hubs-hits.md)
