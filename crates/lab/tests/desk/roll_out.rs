@@ -62,7 +62,10 @@ fn staff_invite_two_phones_and_revoke_one_and_declare_the_other_lost() {
     assert!(["Ife", "Bo"].map(join).iter().all(|output| output.status.success()));
     desk.sees("It admits 3 more phones");
     desk.sees("2 phones have joined");
+    // The form's answer loads the page again, which would undo a visit to another page that came before it.
+    desk.run("window.isOld = true");
     desk.press("End this invitation");
+    crate::until("the page has loaded again", || desk.run("return !window.isOld") == true);
     crate::until("the code has gone", || !shelter.page("/invite").text().contains("It admits"));
     assert!(!join("Late").status.success());
 
