@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::fault::Fault;
 
 /// The newest wire version that this release speaks.
-pub const WIRE_VERSION: u8 = 18;
+pub const WIRE_VERSION: u8 = 19;
 
 /// A wire version. A device speaks every version from [`Wire::BASE`] to its own, which is the first byte of its links and
 /// its beacons.

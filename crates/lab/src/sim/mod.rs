@@ -81,9 +81,11 @@ fn devices(
         let mut enrolment = enrolment.clone();
         options.checks.vouch_for(&mut enrolment.secret);
         let meter = if settings.charges_for_computing { Meter::counting() } else { Meter::default() };
+        // In a fleet that is being upgraded, the others are as old as they may be.
+        let wire = if settings.upgrades.is_empty() { options.wire } else { Wire::BASE };
         let mut device = Simulated {
             enrolment,
-            options: Options { pool: founding.pooling.pool_of(id), meter, ..options.clone() },
+            options: Options { pool: founding.pooling.pool_of(id), meter, wire, ..options.clone() },
             upgraded: settings.upgrades.get(&index).copied(),
             work: settings.charges_for_computing.then(Counts::default),
             disk,

@@ -3,7 +3,7 @@
 use floodline_api::{DeviceId, Reply, Request};
 use floodline_lab::hostile::{self, Draw};
 use floodline_lab::{Simulator, Story, Time};
-use floodline_replica::WIRE_VERSION;
+use floodline_replica::Wire;
 
 use crate::promises::assert_ends_well;
 
@@ -29,5 +29,5 @@ fn a_device_runs_the_next_release_from_its_next_start() {
     let Ok(Reply::Status(status)) = answer.result else { panic!("no status") };
     let mut links = Vec::from_iter(status.neighbours.iter().map(|it| (&*it.name, it.wire_version)));
     links.sort();
-    assert_eq!(links, [("h0", WIRE_VERSION + 1), ("h1", WIRE_VERSION)]);
+    assert_eq!(links, [("h0", Wire::REHEARSAL.0), ("h1", Wire::BASE.0)]);
 }

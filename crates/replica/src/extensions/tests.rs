@@ -48,7 +48,7 @@ fn concealing_write(device: &Replica, after: Option<UpdateId>) -> (RecordId, Fre
 
 #[test]
 fn a_count_with_an_odd_name_makes_no_extension() {
-    let (mut bed, field) = (Testbed::new(&[Shelter, Shelter]), "~19!/crates");
+    let (mut bed, field) = (Testbed::new(&[Shelter, Shelter]), &format!("~{NEXT}!/crates"));
     let water = bed.create(0, json!({"quantity": 1000}));
     bed.edit(0, water, json!({"add": {field: 1}}));
     bed.meet(0, 1);
@@ -63,7 +63,8 @@ fn a_note_that_release_0_3_0_named_as_an_extension_closes_no_kiosk_and_an_upgrad
     for has_a_true_one in [false, true] {
         let (mut bed, extension) = (Testbed::new(&[Shelter, Handheld]), Extension { wire: NEXT, conceals: true });
         let id = UpdateId { writer: Writer { device: bed.devices[1].me.device, incarnation: 78 }, seq: 1 };
-        let draft = floodline_record::Draft { set: [("~19!/crates".into(), json!(5))].into(), ..Default::default() };
+        let set = [(format!("~{NEXT}!/crates"), json!(5))].into();
+        let draft = floodline_record::Draft { set, ..Default::default() };
         let target = Target::Create { kind: Kind::Supply, about: None };
         let (mut update, _) = draft.into_update(id, Timestamp(60), target, &Default::default()).unwrap();
         update.add_device_notes(vec![(NoteName::of_extension(extension, "crates"), json!([7]))], None);
