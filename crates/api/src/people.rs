@@ -27,7 +27,7 @@ pub struct Link {
 }
 
 impl Link {
-    /// The links that are written on an entry. No record says which guests are copies: see [`crate::copies_among`].
+    /// The links that are written on an entry. No record says which guests are copies: see [`crate::TellingKeys`].
     pub fn all_of(id: &EntryId, view: &RecordView) -> BTreeMap<EntryId, Self> {
         let mut links = BTreeMap::<EntryId, Self>::new();
         if let Some(about) = view.about.filter(|_| id.guest.is_none()) {

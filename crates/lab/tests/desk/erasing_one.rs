@@ -159,9 +159,43 @@ fn an_erasure_names_no_namesake_whose_row_changed_places() {
 }
 
 #[test]
-#[should_panic(expected = "the other copy is not named")]
-fn known_bug_an_erasure_names_the_copy_of_a_row_that_changed_places() {
-    assert_eq!(beds_erased_with_namesakes(["7,", "3,"]), ["3", "3"], "the other copy is not named");
+fn an_erasure_names_the_copy_of_a_row_that_changed_places() {
+    for rows in [["7,", "3,"], ["7,fed", "3,fed"]] {
+        assert_eq!(beds_erased_with_namesakes(rows), ["3", "3"], "the other copy is not named");
+    }
+}
+
+#[test]
+fn an_erasure_names_no_namesake_whose_rows_changed_their_beds() {
+    assert_eq!(beds_erased_with_namesakes(["8,", "4,"]), ["3"]);
+    assert_eq!(beds_erased_with_namesakes(["7,", "4,"]), ["3"]);
+}
+
+#[test]
+fn namesakes_whose_rows_changed_places_are_each_listed_once_and_one_outlasts_the_others_erasure() {
+    for souths_beds in [&["7", "3"][..], &["7"], &["3"]] {
+        let (mut north, south) = Laptop::two_camps();
+        for (desk, beds) in [(&north, &["3", "7"][..]), (&south, souths_beds)] {
+            let rows = String::from_iter(beds.iter().map(|bed| format!("North,Gym,Ali Hassan,30,{bed}\n")));
+            import(desk, "rosters", &format!("camp,place,name,age,bed\n{rows}"));
+        }
+        let (roster, fields) = records(&north, "roster").remove(0);
+        let guests = fields
+            .as_object()
+            .unwrap()
+            .iter()
+            .filter(|(_, values)| values[0]["value"]["bed"].to_string().contains('7'));
+        let in_bed_7 = guests.filter_map(|(field, _)| field.strip_prefix("guest/")).next().unwrap();
+        north.exchange_with(&south);
+        let listed = |desk: &Laptop| {
+            let export = desk.says(&["export", "rosters"]);
+            [",3,", ",7,"].map(|bed| export.lines().filter(|row| row.contains(bed)).count())
+        };
+        assert_eq!(listed(&north), [1, 1], "{souths_beds:?}");
+        make_final(&north, &erase(&north, format!("{roster}.{in_bed_7}")));
+        north.start_again();
+        assert_eq!(listed(&north), [1, 0], "{souths_beds:?}");
+    }
 }
 
 #[test]

@@ -72,7 +72,10 @@ impl Clerk<'_> {
         let mut traced = BTreeMap::new();
         for entry in entries {
             let mut traces = self.traces(&entry)?;
-            traces.extend(kin.copy_keys(&entry).into_iter().take(MAX_COPY_KEYS));
+            // Each import adds keys of rows, and a copy that shares a row nearly always shares its cells too.
+            let mut keys = Vec::from_iter(kin.copy_keys(&entry));
+            keys.sort_by_key(|key| floodline_api::is_a_row_key(key));
+            traces.extend(keys.into_iter().take(MAX_COPY_KEYS));
             traced.insert(entry, traces);
         }
         Ok(traced)

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use floodline_api::{
-    COPY_OF, EntryId, IMPORT_KEY, Kind, Link, People, Place, RecordView, Ties, copies_among, copy_keys, is_a_copy_key,
+    COPY_OF, EntryId, IMPORT_KEY, Kind, Link, People, Place, RecordView, TellingKeys, Ties, copy_keys, is_a_copy_key,
     name_print,
 };
 use floodline_membership::erasures::{Erasures, Order};
@@ -210,7 +210,10 @@ impl<'a> Kin<'a> {
             let rosters = BTreeSet::from_iter(named.chain(self.linked_to(&guest.record.into())).map(|it| it.record));
             rosters.into_iter().filter(|&it| it != guest.record).for_each(|it| keys.extend(self.keys_on(it)));
             let mut copies = Copies::new();
-            copies_among(&keys).into_iter().for_each(|(one, other)| copies.entry(one).or_default().push(other));
+            TellingKeys::of(&keys)
+                .copies()
+                .into_iter()
+                .for_each(|(one, other)| copies.entry(one).or_default().push(other));
             self.copies.insert(guest.record, copies);
         }
         self.copies[&guest.record].get(guest).cloned().unwrap_or_default()

@@ -2,10 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{EntryId, RecordView, cells_key, copies_among, is_a_copy_key};
+use floodline_api::{EntryId, Place, RecordView, TellingKeys, copy_keys, is_a_copy_key};
 
 use super::super::stored::Stored;
-use super::{keys, row_keys};
+use super::row_keys;
+
+/// The copy keys of everybody who has been on a roster.
+pub(super) fn keys_on(roster: &RecordView) -> BTreeMap<EntryId, BTreeSet<String>> {
+    let camp = Place::of(roster).camp;
+    let guests = roster.guests_ever().into_iter();
+    let mut keys = BTreeMap::from_iter(guests.map(|guest| (guest.clone(), copy_keys(roster, &camp, &guest))));
+    // Only its order has the keys of a guest who has been destroyed, and a mark on one copy still covers the others' links.
+    for (guest, traces) in &roster.erased {
+        let erased = traces.iter().filter(|trace| is_a_copy_key(trace)).cloned();
+        keys.entry(EntryId::of_field(roster.id, guest)).or_default().extend(erased);
+    }
+    keys
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct TwinGuest {
@@ -23,20 +36,12 @@ impl TwinGuest {
         redundant: &BTreeSet<EntryId>,
     ) -> BTreeMap<EntryId, Self> {
         let guests = BTreeMap::from_iter(stored.iter().filter(|it| it.id.guest.is_some()).map(|it| (&it.id, it)));
-        let keys_of = |it: &Stored| {
-            BTreeSet::from_iter(keys(it).chain(it.marks.iter().map(|mark| cells_key(&it.place.camp, &mark.digests))))
-        };
-        let mut keys = BTreeMap::from_iter(guests.values().map(|it| (it.id.clone(), keys_of(it))));
-        // Only its order has the keys of a guest who has been destroyed, and a mark on one copy still covers the others' links.
-        for (roster, (guest, traces)) in rosters.iter().flat_map(|view| view.erased.iter().map(|it| (view.id, it))) {
-            let erased = traces.iter().filter(|trace| is_a_copy_key(trace)).cloned();
-            keys.entry(EntryId::of_field(roster, guest)).or_default().extend(erased);
-        }
+        let keys = BTreeMap::from_iter(rosters.iter().flat_map(|roster| keys_on(roster)));
         let has_rows_of = |one: &Stored, other: &Stored| {
             other.marks.iter().all(|mark| row_keys(other, mark).iter().any(|key| keys[&one.id].contains(key)))
         };
         let mut twins = BTreeMap::<_, Self>::new();
-        for (id, copy) in copies_among(&keys) {
+        for (id, copy) in TellingKeys::of(&keys).copies() {
             let twin = twins.entry(id.clone()).or_default();
             twin.copies.insert(copy.clone());
             let Some((own, theirs)) = guests.get(&id).zip(guests.get(&copy)) else { continue };

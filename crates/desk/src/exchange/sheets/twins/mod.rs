@@ -19,7 +19,9 @@ mod stock;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{EntryId, IMPORT_KEY, ITEM, Kind, Place, RecordId, RecordView, ValueView, WITHHELD};
+use floodline_api::{
+    EntryId, IMPORT_KEY, ITEM, Kind, Place, RecordId, RecordView, TellingKeys, ValueView, WITHHELD, is_a_row_key,
+};
 use floodline_sheets::comparable;
 
 use self::copies::Twin;
@@ -38,7 +40,9 @@ use crate::ids::fingerprint;
 
 #[derive(Default)]
 pub struct Twins {
-    /// Each group of twin guests, under each of its `keys`.
+    /// What the guests of each roster that has been noted have in common with their twins.
+    keys: BTreeMap<RecordId, TellingKeys>,
+    /// Each group of twin guests, under each of its keys.
     groups: BTreeMap<String, Group>,
     stocks: Stocks,
     /// What each entry that has a twin says.
@@ -74,11 +78,6 @@ fn is_later(mark: &Mark, as_of: Option<i64>) -> bool {
     mark.as_of.zip(as_of).is_some_and(|(ours, theirs)| ours.first > theirs)
 }
 
-/// What twins have in common.
-fn keys<'a>(stored: &'a Stored) -> impl Iterator<Item = String> + 'a {
-    stored.marks.iter().flat_map(|mark| row_keys(stored, mark)).chain(entry_key(stored))
-}
-
 fn row_keys(stored: &Stored, mark: &Mark) -> Vec<String> {
     floodline_api::row_keys(&stored.place.camp, stored.id.guest.as_deref().unwrap_or_default(), mark.key, &mark.digests)
 }
@@ -93,14 +92,6 @@ pub(super) fn record_key(place: &Place, item: &str) -> String {
 pub(super) fn roster_keys(row: &Row, camp: &str) -> [String; 2] {
     let place = Place { name: row.texts[Cell::Place].clone(), camp: camp.into() };
     [record_key(&place, ""), written_key(&comparable(camp), &row.digests, false)]
-}
-
-fn entry_key(stored: &Stored) -> Option<String> {
-    floodline_api::guest_key(
-        &stored.place.camp,
-        stored.id.guest.as_ref()?,
-        stored.marks.iter().map(|mark| &mark.digests),
-    )
 }
 
 fn guest_field(stored: &Stored) -> String {
@@ -173,7 +164,8 @@ impl Twins {
                 let as_of = stored.marks.iter().filter_map(|mark| Some(mark.as_of?.last)).max();
                 (ValueView { by: Some(view.id), ..guest.clone() }, as_of)
             });
-        for key in keys(stored) {
+        let keys = self.keys.entry(view.id).or_insert_with(|| TellingKeys::of(&guests::keys_on(view)));
+        for key in keys.get(&stored.id) {
             let new = || Group {
                 kept: rank.clone(),
                 others: Vec::new(),
@@ -181,7 +173,7 @@ impl Twins {
                 written_at,
                 values: BTreeMap::new(),
             };
-            let group = self.groups.entry(key).or_insert_with(new);
+            let group = self.groups.entry(key.clone()).or_insert_with(new);
             if rank.id != group.kept.id && !group.others.contains(&rank.id) {
                 group.others.push((&rank).max(&group.kept).id.clone());
             }
@@ -206,12 +198,20 @@ impl Twins {
         // A mark that staff have set keeps a twin on the lists, where it can be lifted, but not once its guest has left.
         let has_left = || stored.is_as_listed() && self.groups_of(stored).any(|group| !group.kept.is_still_here);
         (stored.is_untouched() || has_left())
-            && (stored.marks.iter().all(has_row)
-                || entry_key(stored).and_then(|key| self.groups.get(&key)).is_some_and(has_entry))
+            && (stored.marks.iter().all(has_row) || self.groups_beyond_rows(stored).any(has_entry))
+    }
+
+    fn keys_of<'a>(&'a self, stored: &'a Stored) -> impl Iterator<Item = &'a String> {
+        self.keys.get(&stored.id.record).into_iter().flat_map(|keys| keys.get(&stored.id))
     }
 
     fn groups_of<'a>(&'a self, stored: &'a Stored) -> impl Iterator<Item = &'a Group> {
-        keys(stored).filter_map(|key| self.groups.get(&key))
+        self.keys_of(stored).filter_map(|key| self.groups.get(key))
+    }
+
+    /// The groups whose guests may differ in a bed, a date or notes.
+    fn groups_beyond_rows<'a>(&'a self, stored: &'a Stored) -> impl Iterator<Item = &'a Group> {
+        self.keys_of(stored).filter(|key| !is_a_row_key(key)).filter_map(|key| self.groups.get(key))
     }
 
     /// Puts the bed that a redundant twin has beside that of a guest who is kept, unless their own lists have had it, or
@@ -222,9 +222,8 @@ impl Twins {
         }
         let mut rivals = Vec::new();
         for kept in Stored::all_in(roster, now) {
-            let group = entry_key(&kept).and_then(|key| self.groups.get(&key));
-            let own = group.filter(|group| group.is_as_imported && group.kept.id == kept.id);
-            for (guest, as_of) in own.iter().flat_map(|group| group.values.values()) {
+            let own = self.groups_beyond_rows(&kept).filter(|group| group.is_as_imported && group.kept.id == kept.id);
+            for (guest, as_of) in BTreeMap::from_iter(own.flat_map(|group| &group.values)).into_values() {
                 let bed = digest(&cell_text(&guest.value["bed"]));
                 if bed != 0 && !kept.marks.iter().any(|mark| mark.digests[Cell::Bed] == bed || is_later(mark, *as_of)) {
                     rivals.push((guest_field(&kept), guest.clone()));
