@@ -12,7 +12,7 @@ Status: fixed
 **Fix.** An edit of several fields spares any text that the device does not remember showing. Only an edit of that one field, which names the update, replaces it unread. A guest's long value keeps the earlier rule, because its name is in the summary and a check-out writes two fields.
 The reply lists every text that was left. An unset field makes a stocktake only if it holds a number or has had amounts.
 
-An independent tester, a model, then found that an edit of a text and an amount counted as an edit of the text alone. An amount now counts as a second field, which `an_edit_that_also_adds_an_amount_leaves_an_unread_text` checks. A phone with no copy of the record still does not count it.
+An independent tester, a model, then found that an edit of a text and an amount counted as an edit of the text alone. An amount now counts as a second field, which `an_edit_that_also_adds_an_amount_leaves_an_unread_text` checks.
 
 **Cost.** An update in `spared` is no longer always in `replaced` too.
 

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use floodline_names::{Agreement, Lookalikes, Name, fold};
+use icu_properties::props::Script;
+use icu_properties::script::ScriptWithExtensions;
 use unicode_normalization::char::is_combining_mark;
 
 /// A name is looked for as a run of at most this many words.
@@ -44,7 +46,18 @@ impl<K> Default for NameSet<K> {
 }
 
 impl<K: Clone> NameSet<K> {
+    /// A name that is given in two scripts, as in "王建国 Wang Jianguo", is looked for in each of them too.
     pub fn add(&mut self, name: &str, key: K) {
+        let unspaced = name.split(|it: char| !(it.is_whitespace() || (is_in_a_word(it) && is_unspaced(it))));
+        let unspaced = unspaced.filter(|part| part.chars().filter(|&it| is_in_a_word(it)).count() > 1);
+        let spaced = name.split(is_unspaced).filter(|part| words(part, &JOINERS).len() > 1);
+        let parts = unspaced.chain(spaced).map(|part| part.trim_matches(|it| !is_in_a_word(it)));
+        let is_whole =
+            |part: &str| name.chars().filter(|&it| is_in_a_word(it)).eq(part.chars().filter(|&it| is_in_a_word(it)));
+        parts.filter(|part| !is_whole(part)).chain([name]).for_each(|form| self.add_form(form, key.clone()));
+    }
+
+    fn add_form(&mut self, name: &str, key: K) {
         let position = self.names.len();
         self.alike.add(name, position);
         self.squeezed.entry(fold(name).replace(' ', "")).or_default().push(position);
@@ -69,7 +82,7 @@ impl<K: Clone> NameSet<K> {
         }
         let mut found = self.unspaced_mentions(text, spare);
         let ways = [words(text, &JOINERS), words(text, &[])];
-        let longest = MAX_WORDS.min(ways[0].len().saturating_sub(spare));
+        let longest = MAX_WORDS.min((ways[0].len() + usize::from(has_a_sign_for_a_word(text))).saturating_sub(spare));
         let runs = ways.iter().flat_map(|words| (1..=longest).flat_map(|length| words.windows(length)));
         for run in BTreeSet::from_iter(runs) {
             let at = run[0].0..run[run.len() - 1].1;
@@ -136,15 +149,49 @@ fn is_in_a_word(letter: char) -> bool {
     letter.is_alphabetic() || is_combining_mark(letter)
 }
 
-/// Thai, Lao, Tibetan, Burmese, Khmer, and the scripts of China, Japan and Korea.
+/// Whether a text has what no single name has: a sign such as that of "Pedro & Ana Ruiz", or a possessive.
+fn has_a_sign_for_a_word(text: &str) -> bool {
+    let is_a_sign = |it: char| {
+        !(it.is_alphanumeric() || is_in_a_word(it) || is_invisible(it) || JOINERS.contains(&it) || ".,".contains(it))
+    };
+    let is_a_possessive = |word: &str| word.strip_suffix(['s', 'S']).is_some_and(|it| it.ends_with(['\'', '’']));
+    text.split_whitespace()
+        .any(|word| word.contains(is_a_sign) || is_a_possessive(word) || word.chars().all(|it| JOINERS.contains(&it)))
+}
+
+/// A letter of a script that sets no spaces between words, or that joins particles to a name, as Korean does.
 fn is_unspaced(letter: char) -> bool {
-    matches!(letter, '\u{e00}'..='\u{109f}' | '\u{1780}'..='\u{17ff}' | '\u{3040}'..='\u{9fff}' | '\u{ac00}'..='\u{d7af}')
+    use Script as S;
+    const SCRIPTS: [Script; 16] = [
+        S::Han,
+        S::Hiragana,
+        S::Katakana,
+        S::Bopomofo,
+        S::Hangul,
+        S::Yi,
+        S::Thai,
+        S::Lao,
+        S::Khmer,
+        S::Myanmar,
+        S::Tibetan,
+        S::TaiLe,
+        S::NewTaiLue,
+        S::TaiTham,
+        S::TaiViet,
+        S::Javanese,
+    ];
+    // Some Latin accents and signs are also used with those scripts.
+    letter >= '\u{e00}'
+        && ScriptWithExtensions::new().get_script_extensions_val(letter).iter().any(|it| SCRIPTS.contains(&it))
+}
+
+fn is_invisible(letter: char) -> bool {
+    matches!(letter, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}')
 }
 
 /// Where each word starts and ends. Anything but a letter parts two words, unless it is one of the `joiners` or cannot be
 /// seen. With no joiners, so does a capital after a small letter.
 fn words(text: &str, joiners: &[char]) -> Vec<(usize, usize)> {
-    let is_invisible = |letter| matches!(letter, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}');
     let (mut words, mut last) = (Vec::<(usize, usize)>::new(), None::<char>);
     for (offset, letter) in text.char_indices() {
         if !is_in_a_word(letter) {
@@ -197,6 +244,24 @@ mod tests {
     }
 
     #[test]
+    fn a_name_is_found_in_any_unspaced_script_and_in_each_script_that_its_mark_gives() {
+        for (name, texts) in [
+            ("佐々木 花子", &["with 佐々木 花子", "佐々木花子さんと一緒"][..]),
+            ("𠮷田 花", &["𠮷田花さんと一緒"]),
+            ("ﾔﾏﾀﾞ ﾊﾅｺ", &["ﾔﾏﾀﾞﾊﾅｺさんと"]),
+            ("ルーシー スミス", &["ルーシースミスさんと"]),
+            ("王建国 Wang Jianguo", &["和王建国在一起", "with Wang Jianguo"]),
+            ("山田 花子 (やまだ はなこ)", &["山田花子さんと", "やまだはなこさんと"]),
+            ("김민수 (Kim Min-su)", &["김민수와 함께", "with Kim Min-su"]),
+        ] {
+            let mut names = NameSet::default();
+            names.add(name, ());
+            texts.iter().for_each(|text| assert!(!names.mentions(text, 0).is_empty(), "{text}"));
+            assert!(names.mentions("山田小学校 Wang farm", 0).is_empty(), "{name}");
+        }
+    }
+
+    #[test]
     fn ordinary_places_and_other_people_are_not_taken_for_a_name() {
         for text in
             ["Santa Ana school", "Ruiz farm", "with Omar Khalil", "banana ruins", "山田小学校", "", "12 - 3", "07ada3f"]
@@ -210,6 +275,9 @@ mod tests {
         for name in ["Ana Ruiz Lopez", "Ana Ruiz-Lopez O'Neil", "山田花子"] {
             assert_eq!(named_in(name, 2), [].into(), "{name}");
         }
-        assert_eq!(named_in("Bo Chen+Ana Ruiz", 2), ["Ana Ruiz"].into());
+        for name in ["Bo Chen+Ana Ruiz", "Pedro & Ana Ruiz", "Ana Ruiz's baby", "Ana Ruiz (husband)", "Ana Ruiz - son"]
+        {
+            assert_eq!(named_in(name, 2), ["Ana Ruiz"].into(), "{name}");
+        }
     }
 }

@@ -83,6 +83,18 @@ fn totals_count_each_person_once_by_their_latest_news_and_include_the_withheld()
 }
 
 #[test]
+fn the_file_of_stock_totals_leaves_out_an_item_or_a_unit_that_names_a_protected_person() {
+    let (north, _) = Laptop::two_camps();
+    north.report(&[("name", "Ana Ruiz"), ("withheld", "yes")]);
+    for (item, unit) in [("Insulin for Ana Ruiz", "pens"), ("Rice", "bags for Ana Ruiz"), ("Blankets", "bales")] {
+        north.create(Kind::Supply, json!({ "place": "Gym", "item": item, "unit": unit, "quantity": 3 }));
+    }
+    let stock = std::io::read_to_string(north.download("/overview/stock-totals.csv")).unwrap();
+    assert!(stock.contains("Blankets") && !stock.contains("Ruiz"), "{stock}");
+    assert!(north.page("/overview/totals").text().contains("Insulin"), "a caseworker's page has it");
+}
+
+#[test]
 fn totals_follow_the_changes_that_are_made_after_they_were_first_counted() {
     let (north, _) = Laptop::two_camps();
     let shows = |row: &str| {

@@ -1,9 +1,10 @@
 //! What a device remembers of the neighbours' copies that it has just shown.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use floodline_api::Reply;
-use floodline_record::{Body, Record, RecordId, UpdateId};
+use floodline_record::{Body, Record, RecordId, Slot, UpdateId};
 
 use crate::context::Context;
 use crate::link::message::Answer;
@@ -31,26 +32,32 @@ pub(super) struct ShownCopies {
     /// The records whose last copy had no amounts.
     without_amounts: BTreeSet<RecordId>,
     /// The updates whose bodies have been shown.
-    texts: Recent,
+    texts: Recent<UpdateId>,
     /// The updates that had values in a whole copy, but no long one.
-    without_texts: Recent,
+    without_texts: Recent<UpdateId>,
+    /// The short values of any other update in a copy, each as a hash of that update and its field.
+    short_values: Recent<u64>,
 }
 
-/// The updates that were added last: at least `MAX_REMEMBERED` of them, and at most twice as many.
+fn value_hash(by: UpdateId, field: &str) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one((by.to_key(), field))
+}
+
+/// What was added last: at least `MAX_REMEMBERED` items, and at most twice as many.
 #[derive(Default)]
-struct Recent {
-    newer: BTreeSet<UpdateId>,
-    older: BTreeSet<UpdateId>,
+struct Recent<T> {
+    newer: BTreeSet<T>,
+    older: BTreeSet<T>,
 }
 
-impl Recent {
-    fn add(&mut self, update: UpdateId) {
+impl<T: Ord> Recent<T> {
+    fn add(&mut self, update: T) {
         if self.newer.insert(update) && self.newer.len() == MAX_REMEMBERED {
             self.older = std::mem::take(&mut self.newer);
         }
     }
 
-    fn has(&self, update: UpdateId) -> bool {
+    fn has(&self, update: T) -> bool {
         self.newer.contains(&update) || self.older.contains(&update)
     }
 }
@@ -69,10 +76,14 @@ impl ShownCopies {
             self.without_amounts.remove(&shown_copy.id);
         }
         let texts = shown_copy.record.bodies();
-        for value in shown_copy.record.fields.values().flat_map(|field| &field.values) {
-            self.writers.add(value.by);
-            if shown_copy.is_whole && !texts.contains_key(&value.by) {
-                self.without_texts.add(value.by);
+        for (name, field) in &shown_copy.record.fields {
+            for value in &field.values {
+                self.writers.add(value.by);
+                if shown_copy.is_whole && !texts.contains_key(&value.by) {
+                    self.without_texts.add(value.by);
+                } else if matches!(value.slot, Slot::Short(_)) {
+                    self.short_values.add(value_hash(value.by, name));
+                }
             }
         }
         self.take(shown_copy.id);
@@ -107,9 +118,9 @@ impl ShownCopies {
         self.texts.has(update)
     }
 
-    /// Whether an update that was shown in a neighbour's copy is sure to have no text that is unread.
-    pub fn have_shown_whole(&self, update: UpdateId) -> bool {
-        self.texts.has(update) || self.without_texts.has(update)
+    /// Whether an update that was shown in a neighbour's copy is sure to have no unread text in that field.
+    pub fn have_shown_value(&self, update: UpdateId, field: &str) -> bool {
+        self.texts.has(update) || self.without_texts.has(update) || self.short_values.has(value_hash(update, field))
     }
 
     pub fn note_texts(&mut self, bodies: &BTreeMap<UpdateId, Body>) {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{Edit, GUEST, KEPT, RESTORED};
 use floodline_disk::{Disk, Table};
 use floodline_record::{
-    Body, Digest, Draft, HEADLINE_FIELDS, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, Record, RecordId, Slot, Spared,
-    Update, UpdateId, Value, original_in,
+    Body, Digest, Draft, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, Record, RecordId, Slot, Spared, Update, UpdateId,
+    Value, original_in,
 };
 
 use super::read::own_body;
@@ -35,11 +35,18 @@ fn rewritten_fields(draft: &Draft) -> impl Iterator<Item = &String> {
     draft.set.keys().chain(&draft.unset).chain(draft.keep.keys()).filter(|name| !name.starts_with(KEPT))
 }
 
-/// What a reply lists as spared: the exceptions that the edit itself lists, and each text that it `leaves` in `copy`.
-pub(super) fn spared_texts(update: &Update, copy: &Record, leaves: Spared) -> Spared {
+/// Whether `seen` can be meant for only one field.
+fn is_of_one_field(draft: &Draft) -> bool {
+    rewritten_fields(draft).count() == 1 && draft.add.is_empty()
+}
+
+/// What a reply lists as spared: the exceptions that the edit itself lists, and each text that it `leaves`. Any value
+/// that was seen `elsewhere` than in `copy` may be one.
+pub(super) fn spared_texts(update: &Update, copy: &Record, elsewhere: &[UpdateId], leaves: Spared) -> Spared {
     let mut spared = update.spared();
     for (name, writers) in leaves {
-        for by in texts_in(copy, [&name]).into_keys().filter(|by| writers.contains(by)) {
+        for by in texts_in(copy, [&name]).into_keys().chain(elsewhere.iter().copied()).filter(|by| writers.contains(by))
+        {
             spared.entry(name.clone()).or_default().insert(by);
         }
     }
@@ -136,14 +143,13 @@ impl Unread<'_> {
         // `seen` has no fields. It may name an update for a short value that was read beside a text that had not come.
         // Naming it in an edit of the text alone replaces that, as do a stand-in and an undoing.
         let is_clients = !draft.set.keys().any(|name| original_in(name).is_some() || name.starts_with(RESTORED));
-        let is_of_one_field = rewritten_fields(draft).count() == 1 && draft.add.is_empty();
         let values = fields.clone().flat_map(|(_, field)| &field.values);
         let with_short_values =
             BTreeSet::from_iter(values.filter(|it| matches!(it.slot, Slot::Short(_))).map(|it| it.by));
         let named = BTreeSet::from_iter(draft.seen.iter().flatten().map(|&by| copy.original(by)));
         let is_named_for_its_text = |name: &str, by| {
             // A guest's name is in the summary, so a client can name that update for the guest's own sake.
-            let is_plain = is_of_one_field || (name.starts_with(GUEST) && !with_short_values.contains(&by));
+            let is_plain = is_of_one_field(draft) || (name.starts_with(GUEST) && !with_short_values.contains(&by));
             !is_clients || (is_plain && named.contains(&copy.original(by)))
         };
         for (name, field) in fields {
@@ -176,15 +182,13 @@ impl Unread<'_> {
         spared
     }
 
-    /// With no copy, the device cannot tell which of an update's values were long. Those in a headline field hardly ever are.
+    /// With no copy, any value that the device does not remember showing may be a text.
     fn spare_unknown_texts(&self, draft: &Draft, spared: &mut Spared) {
-        let names = Vec::from_iter(rewritten_fields(draft));
-        let is_unknown =
-            |&by: &UpdateId| names.len() > 1 && !self.is_own(by) && !self.shown_copies.have_shown_whole(by);
-        let unknown = BTreeSet::from_iter(draft.seen_elsewhere.iter().copied().filter(is_unknown));
-        let may_be_prose = |name: &str| !HEADLINE_FIELDS.contains(&name) && !name.starts_with(GUEST);
-        for &name in names.iter().filter(|name| !unknown.is_empty() && may_be_prose(name)) {
-            spared.entry(name.clone()).or_default().extend(&unknown);
+        for name in rewritten_fields(draft).filter(|_| !is_of_one_field(draft)) {
+            let is_unknown = |&&by: &&UpdateId| !self.is_own(by) && !self.shown_copies.have_shown_value(by, name);
+            for &by in draft.seen_elsewhere.iter().filter(is_unknown) {
+                spared.entry(name.clone()).or_default().insert(by);
+            }
         }
     }
 }
@@ -353,6 +357,27 @@ mod tests {
             (written.replaced == [id], Vec::from_iter(written.spared.into_keys()))
         });
         assert_eq!(edited, [(true, vec!["text".into()]), (true, Vec::new())]);
+    }
+
+    #[test]
+    fn a_phone_with_no_copy_leaves_an_unread_text_in_any_field_and_beside_an_amount() {
+        let edits = [
+            ("text", json!({"set": {"text": "Damp"}, "add": {"quantity": -1}})),
+            ("place", json!({"set": {"place": "Mill", "status": "alive"}})),
+            ("guest/a", json!({"set": {"guest/a": "Bo", "status": "alive"}})),
+        ];
+        for (field, mut edit) in edits {
+            let mut bed = camp();
+            let id = bed.create(DESK, json!({"status": "missing", "quantity": 5, field: noise(1, 600)}));
+            bed.ask(PHONE, Request::List(serde_json::from_value(json!({"kind": "sighting", "limit": 9})).unwrap()));
+            bed.scatter();
+            let phone = &mut bed.devices[PHONE];
+            phone.cache.return_all_leases(&mut phone.cx, &mut phone.links);
+            phone.clients.shown_copies.take(id);
+            edit["seen"] = json!([id]);
+            let written = phone.edit(id, serde_json::from_value(edit).unwrap(), &Default::default()).unwrap();
+            assert_eq!(Vec::from_iter(written.spared.into_keys()), [field]);
+        }
     }
 
     #[test]

@@ -196,14 +196,15 @@ impl Replica {
             add_twins(&current, seen);
         }
         let target = self.stranded().retarget(target, &mut draft);
-        let (sight, leaves) = (Sight::of(&draft, &current), draft.spared.clone());
+        let (sight, leaves, elsewhere) =
+            (Sight::of(&draft, &current), draft.spared.clone(), draft.seen_elsewhere.clone());
         let (mut update, body) =
             self.stranded().make_update(draft, id, target, &current).map_err(|error| match error {
                 BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
                 _ => Refusal::Invalid(error.to_string()),
             })?;
         sight.add_notes(&mut update, body.as_ref());
-        let (replaced, spared) = (update.replaces.clone(), spared_texts(&update, &current, leaves));
+        let (replaced, spared) = (update.replaces.clone(), spared_texts(&update, &current, &elsewhere, leaves));
         // A glimpse of a neighbour's copy may lack fields in which the writers of those notes still have values.
         if !self.local().has_no_copy(update.record()) {
             update.replace_stale_notes(&current);

@@ -1,4 +1,4 @@
-//! Totals by camp and by district: the missing, the found, guests and stock. They name nobody, so the withheld count too.
+//! Totals by camp and by district: the missing, the found, guests and stock. The withheld count too, but an item that names one of them is screened.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +8,7 @@ use maud::{Markup, html};
 
 use super::table::{Cell, Row, Table};
 use crate::problem::Outcome;
+use crate::screened::Gate;
 use crate::tally::{self, Fates, Stock, Sums, Wait};
 use crate::visit::{Visit, Visitor};
 
@@ -80,7 +81,7 @@ impl Areas {
         people.into_iter().map(row).collect()
     }
 
-    fn stock(&self, sums: &Sums, now: i64) -> Vec<Row> {
+    async fn stock(&self, sums: &Sums, mut gate: Gate<'_>, now: i64) -> Outcome<Vec<Row>> {
         let mut areas = BTreeMap::<_, BTreeMap<_, Stock>>::new();
         for (camp, stock) in &sums.stock {
             for area in self.around(camp) {
@@ -92,7 +93,16 @@ impl Areas {
             let age = Cell::Age(Some(now.saturating_sub(changed_at).max(0) as u64));
             self.row(area, [Cell::text(&names[0]), Cell::count(quantity), Cell::text(&names[1]), age])
         };
-        areas.into_iter().flat_map(|(area, items)| items.into_values().map(move |stock| row(area, stock))).collect()
+        let (mut rows, mut is_shown) = (Vec::new(), BTreeMap::new());
+        for (area, items) in areas {
+            for stock in items.into_values() {
+                if !is_shown.contains_key(&stock.names) {
+                    is_shown.insert(stock.names.clone(), gate.pass(stock.names.to_vec()).await?.is_some());
+                }
+                rows.extend(is_shown[&stock.names].then(|| row(area, stock)));
+            }
+        }
+        Ok(rows)
     }
 
     fn row<const N: usize>(&self, area: &Area, figures: [Cell; N]) -> Row {
@@ -109,8 +119,8 @@ impl Areas {
         }
     }
 
-    fn tables(&self, sums: &Sums, now: i64) -> Vec<Table> {
-        vec![
+    async fn tables(&self, sums: &Sums, gate: Gate<'_>, now: i64) -> Outcome<Vec<Table>> {
+        Ok(vec![
             Table {
                 file: PEOPLE_FILE,
                 title: say!("overview.people"),
@@ -123,9 +133,9 @@ impl Areas {
                 title: say!("overview.stock"),
                 note: say!("overview.stock_note"),
                 columns: &["district", "camp", "item", "quantity", "unit", "count_age_h", "news_age_h"],
-                rows: self.stock(sums, now),
+                rows: self.stock(sums, gate, now).await?,
             },
-        ]
+        ])
     }
 }
 
@@ -138,19 +148,20 @@ pub async fn tables(visit: &Visit, overview: &Overview) -> Outcome<Vec<Table>> {
     super::require_shelter(visit)?;
     visit.device.gaps().await?;
     let sums = tally::sums(&visit.desk.tally, &visit.desk.device, Wait::UntilCounted).await?;
-    Ok(Areas::new(overview).tables(&sums, visit.device.now()))
+    Areas::new(overview).tables(&sums, Gate::for_the_public(&visit.device).await?, visit.device.now()).await
 }
 
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     super::require_shelter(&visit)?;
     let (overview, gaps) = (visit.device.overview().await?, visit.device.gaps().await?);
     let sums = tally::sums(&visit.desk.tally, &visit.desk.device, Wait::Briefly).await?;
+    let tables = Areas::new(&overview).tables(&sums, visit.gate().await?, visit.device.now()).await?;
     let body = html! {
         @if let Some(at) = sums.stored_at {
             p.notice.warning { (say!("overview.as_last_counted", ago = crate::words::since(at, visit.device.now()))) }
         } @else if sums.is_counting { p.notice.warning { (say!("overview.counting")) } }
         @if sums.is_incomplete || gaps.is_narrow || gaps.has_held_back { p.notice.warning { (say!("overview.incomplete")) } }
-        @for table in Areas::new(&overview).tables(&sums, visit.device.now()) { (table.show()) }
+        @for table in tables { (table.show()) }
     };
     Ok(visit.show(super::framed(&visit, body)).await)
 }
