@@ -39,7 +39,7 @@ A writer's updates are in order, so the last ones in the pocket's records say ex
 
 ## What was built
 
-A hub says at each contact which members it cannot serve. After 12 hours of that a member asks every vehicle that passes, which tries three things in turn (`member/rescue.rs`):
+A hub says at each contact which members it cannot serve. After 12 hours of that a member asks every vehicle that passes, which tries three things in turn (`member/rescue/`):
 
 1. It has all that the pocket has, and sends the updates since.
 2. It has all that the device has *shown*, and sends a copy of every record. The pocket's lost places are gone after that.

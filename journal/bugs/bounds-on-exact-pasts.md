@@ -10,4 +10,4 @@ Status: open, tried
 
 No encoding removes these bounds. A phone can be shown any subset of the writers, and each restart of any device adds a writer, so telling all such pasts apart takes a bit for each writer, without limit. A past of bounded size must therefore sometimes name less than was shown, which breaks the promise of order, or more, which is this bug. The same goes for the edits in a record. For pasts there is one way round, which has not been built: a phone could make an empty write whenever its past is full. That is a new kind of update for every device to carry, and it would help only after the loss of places that were never custodied.
 
-**Test.** `known_bug_a_past_of_over_four_thousand_writers_is_named_by_its_places` in `crates/replica/src/client/history.rs`, and `known_bug_a_record_with_over_a_thousand_editors_cannot_name_them` in `crates/record/src/again.rs`. The tests in `crates/replica/src/member/rescue.rs` show what a vehicle can and cannot refresh.
+**Test.** `known_bug_a_past_of_over_four_thousand_writers_is_named_by_its_places` in `crates/replica/src/client/history.rs`, and `known_bug_a_record_with_over_a_thousand_editors_cannot_name_them` in `crates/record/src/again.rs`. The tests in `crates/replica/src/member/rescue/mod.rs` show what a vehicle can and cannot refresh.

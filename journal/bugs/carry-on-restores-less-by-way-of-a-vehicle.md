@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** Up to 1 MB more in that one pass, and a second pass if some last copies were beyond the first 512 KB.
 
-**Test.** `a_phone_that_carries_on_by_way_of_a_vehicle_restores_a_sum_and_its_oldest_lease`, in `crates/replica/src/member/rescue.rs`.
+**Test.** `a_phone_that_carries_on_by_way_of_a_vehicle_restores_a_sum_and_its_oldest_lease`, in `crates/replica/src/member/rescue/mod.rs`.

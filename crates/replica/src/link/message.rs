@@ -281,6 +281,11 @@ pub(crate) enum SyncMessage {
     TipsCompared(Box<forks::Compared>),
     /// The bundle that you have sent is false.
     Disproof(crate::sync::false_bundles::Disproof),
+    /// From wire version 19, in place of a long `Refresh`: its encoding is made of these chunks.
+    RefreshInChunks(Vec<crate::member::rescue::chunks::Id>),
+    /// I lack those at these indexes.
+    WantChunks(Vec<std::ops::Range<u32>>),
+    Chunks(Vec<serde_bytes::ByteBuf>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -61,6 +61,7 @@ use crate::link::message::{Bond, Load, Message, SyncMessage, Urgency};
 use crate::link::{Links, Shared};
 use crate::log::write_proofs::{Need, Pasts};
 use crate::log::{Base, Deltas, Handed, Log, Opening};
+use crate::member::rescue::{self, RescueDue};
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::repair::Giver;
 use crate::sync::transit::{Elsewhere, Relaying, Transit};
@@ -140,6 +141,7 @@ pub(crate) struct Exchange {
     pub sealed: VersionVector,
     /// What the peer had when it was last asked to rescue the cache.
     pub pleaded_at: Option<VersionVector>,
+    pub rescue: RescueDue,
     /// No bulk is sent until then.
     pub yields_until: Millis,
     /// While the peer follows this log.
@@ -433,6 +435,7 @@ impl Replica {
             has_holes: false,
             sealed: VersionVector::default(),
             pleaded_at: None,
+            rescue: RescueDue::default(),
             yields_until: Millis(0),
             feeding: None,
             awaits_vector: false,
@@ -816,8 +819,16 @@ impl Replica {
                 self.transit.take_disproof(&mut *self.cx.disk, &self.membership, &disproof)
             }
             SyncMessage::Got(load) => self.note_got(id, load),
-            SyncMessage::Stale(refresh_request) => self.rescue(id, &refresh_request),
+            SyncMessage::Stale(request) => exchange.rescue.request = Some(request),
             SyncMessage::Refresh(refresh) => self.take_rescue(id, *refresh)?,
+            SyncMessage::RefreshInChunks(list) => {
+                let whole = self.rescue.take_list(&mut self.cx, &mut self.links, id, list)?;
+                whole.map_or(Ok(()), |refresh| self.take_rescue(id, refresh))?
+            }
+            SyncMessage::WantChunks(runs) => exchange.rescue.chunks.take_want(&runs),
+            SyncMessage::Chunks(chunks) => {
+                self.rescue.take_chunks(id, chunks)?.map_or(Ok(()), |refresh| self.take_rescue(id, refresh))?
+            }
             SyncMessage::Unplaced(writes) => carrying::answer_unplaced(
                 &mut self.cx,
                 &self.log,
@@ -938,6 +949,8 @@ impl Replica {
             self.answer_offer(id);
             self.invite_put_off(id);
             self.ask_for_rescue(id);
+            let rescuer = (self.me.device, &self.log, &self.log_holes);
+            rescue::answer_when_free(&mut self.cx, rescuer, &mut self.links, &mut self.exchanges, id);
             let exchange = &self.exchanges[&id];
             if self.cx.now < exchange.yields_until {
                 self.cx.timers.set(Timer::Offer, exchange.yields_until);
@@ -947,6 +960,7 @@ impl Replica {
                 || exchange.loading.unasked.has_more()
                 || !exchange.carried_due.is_empty()
                 || exchange.has_pasts_due()
+                || exchange.rescue.chunks.has_more()
                 || exchange.relaying.as_ref().is_some_and(|relaying| !relaying.is_done())
                 || exchange.has_leftovers_due()
             {
@@ -971,6 +985,9 @@ impl Replica {
         }
         if exchange.loading.unasked.announced.is_some() {
             return self.next_load(id);
+        }
+        if exchange.rescue.chunks.has_more() {
+            return self.exchanges.get_mut(&id)?.rescue.chunks.next_batch();
         }
         if exchange.bond == Bond::Thin {
             let wanted = exchange.loading.next_wanted();
@@ -1199,7 +1216,7 @@ impl Replica {
         let inbound =
             if exchange.following.is_some() && is_coming { lead(&exchange.confirmed, self.log.vector()) } else { 0 };
         let entries = (outbound + inbound).max(self.has_yet_to_compare_logs(id).into());
-        entries * ENTRY_BYTES + exchange.loading.backlog_bytes()
+        entries * ENTRY_BYTES + exchange.loading.backlog_bytes() + exchange.rescue.chunks.bytes_left()
     }
 
     /// Whether this vehicle cannot yet tell what a new peer lacks. A phone with no hub takes news only once it has found

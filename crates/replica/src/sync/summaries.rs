@@ -638,6 +638,10 @@ impl Replica {
             && log_holes::may_pass_over(self.me.role, &self.membership, &self.gossip, waited, segment.span)
             && (is_useless || !self.make_room_for(Use::Summaries, on_disk));
         if passing && log_holes::cache_would_miss(&self.log, &self.cache.cut.vector, segment.span) {
+            // The peer would otherwise fill every contact with what follows, and leave no time to refresh the cache.
+            if self.exchanges[&id].following.is_some() {
+                self.pause(id, on_disk);
+            }
             return Ok(false);
         }
         let is_wanted = self.wants_item(id, segment.span, &segment.needs, (!passing).then_some(on_disk), false)?;

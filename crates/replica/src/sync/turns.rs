@@ -34,6 +34,7 @@ impl Exchange {
         !self.is_drained()
             || self.loading.backlog_bytes() > 0
             || self.has_leftovers_due()
+            || self.rescue.chunks.has_more()
             || self.is_sending_writes(now)
     }
 
