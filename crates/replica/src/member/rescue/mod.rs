@@ -147,7 +147,10 @@ impl Replica {
             self.rescue.not_before = self.cx.now + VEHICLE_ASKS_EVERY;
             self.exchanges.entry(id).and_modify(|exchange| exchange.pleaded_at = Some(confirmed));
             let (tail, is_carrying_on) = (self.cache.cut.tail.clone(), self.loss.is_accepted());
-            self.send_packed(id, SyncMessage::Stale(Box::new(RefreshRequest { cache, contents, tail, is_carrying_on })));
+            self.send_packed(
+                id,
+                SyncMessage::Stale(Box::new(RefreshRequest { cache, contents, tail, is_carrying_on })),
+            );
         }
     }
 

@@ -168,8 +168,7 @@ impl Rescuer<'_> {
         if !subscription::includes(self.log, cache) && !cache.past.as_ref()?.is_in(self.log) {
             return None;
         }
-        let mut found =
-            self.log.remake(self.disk, cache.records().chain(cache.lent.iter().copied()).collect(), recent);
+        let mut found = self.log.remake(self.disk, cache.records().chain(cache.lent.iter().copied()).collect(), recent);
         let groups: Option<Vec<_>> = cache.records().map(|id| with_subjects(&found, id)).collect();
         let mut copies: BTreeMap<_, _> = groups?.into_iter().flatten().collect();
         let mut bytes = encode(&copies).len();
@@ -203,19 +202,13 @@ impl Rescuer<'_> {
         let is_tail_known = in_tail.map(|edits| edits.for_each(|edit| has.add(edit))).is_some();
         let copies = copies_alongside(self.disk, self.log, refresh_request, recent);
         let is_news = !cache.vector.covers(self.log.vector()) || !copies.is_empty();
-        let mut updates =
-            is_news.then(|| subscription::missed(self.disk, self.log, cache, &has, &recent.vector))??;
+        let mut updates = is_news.then(|| subscription::missed(self.disk, self.log, cache, &has, &recent.vector))??;
         updates.retain(|update| !copies.contains_key(&update.record()));
         if !is_tail_known && may_repeat(self.disk, self.log, &updates, contents, recent) {
             return None;
         }
-        let mut refresh = subscription::refresh_from(
-            self.log,
-            self.log_holes,
-            self.me,
-            &cache.vector,
-            self.log.heads().of(device),
-        );
+        let mut refresh =
+            subscription::refresh_from(self.log, self.log_holes, self.me, &cache.vector, self.log.heads().of(device));
         refresh.frontier.merge(&cache.frontier);
         // Only they can bring what the log lacks.
         refresh.witnesses.clone_from(&cache.witnesses);
