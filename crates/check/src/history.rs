@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use floodline_api::{Age, DeviceId, Kind, RecordId, Scope, Stage, UpdateId, VersionView};
 use floodline_fleet::Role;
+use floodline_meter::Step;
 use floodline_replica::audit::CopyKind;
 use serde::{Deserialize, Serialize};
 
-const FORMAT: &[u8] = b"floodline history 7\n";
+const FORMAT: &[u8] = b"floodline history 8\n";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
@@ -28,6 +29,15 @@ pub struct History {
     /// When each contact began, and the device or camp on each side of it.
     pub contacts: Vec<(Duration, String, String)>,
     pub unsampled: Unsampled,
+    /// The steps of each device whose work was counted.
+    pub steps: BTreeMap<DeviceId, Steps>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Steps {
+    pub count: u64,
+    /// When each was taken: the costliest step, and every step that cost over a tenth of the bound.
+    pub costly: Vec<(Duration, Step)>,
 }
 
 /// What a sample keeps of the other records. A device is owed a copy of a record once a shelter beside it has its whole

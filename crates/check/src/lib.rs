@@ -10,7 +10,7 @@ mod recording;
 mod verdict;
 
 pub use history::{Device, Fate, History, HistoryError};
-pub use judging::judge;
+pub use judging::{MAX_STEP, judge};
 pub use recording::Recorder;
 pub use recording::reduce;
 pub use verdict::{Clause, Tally, Verdict};

@@ -30,6 +30,7 @@ impl History {
             unsampled.pasts.append(&mut part.unsampled.pasts);
             unsampled.rows.append(&mut part.unsampled.rows);
             unsampled.gains.extend(part.unsampled.gains.extract_if(.., |it, _| owners[index(*it)] == number));
+            part.steps.append(&mut whole.steps);
             whole = History { rows, events, unsampled, ..part };
         }
         whole.events.sort_by_key(|event| {

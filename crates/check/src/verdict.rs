@@ -2,9 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
+
+use floodline_fleet::Role;
 
 /// After this many violations of a clause, no shorter story is looked for.
 const STORIES_COMPARED: u64 = 20;
+/// The worst steps are listed for this many causes.
+const STEPS_LISTED: usize = 8;
 
 macro_rules! clauses {
     ($($clause:ident $promise:literal $words:literal,)*) => {
@@ -56,6 +61,7 @@ clauses! {
     Hidden "erasure" "only a ruling hides a record, and a device that knows of one never shows it",
     Destroyed "erasure" "a text is destroyed only once another camp confirms, and then everywhere",
     Running "liveness" "no device stops by itself, or is left catching up or unmarked",
+    Bounded "liveness" "no step of a device keeps its clients waiting for long",
 }
 
 #[derive(Clone, Debug, Default)]
@@ -71,6 +77,8 @@ pub struct Verdict {
     tallies: BTreeMap<Clause, Tally>,
     /// How much of the run was seen.
     pub remarks: Vec<String>,
+    /// For each role and cause, the cost of the worst step and a line about it.
+    worst_steps: BTreeMap<(Role, String), (Duration, String)>,
 }
 
 impl Verdict {
@@ -94,6 +102,26 @@ impl Verdict {
             tally.violations += theirs.violations;
             tally.offer(theirs.story);
         }
+        other.worst_steps.into_iter().for_each(|(kind, (cost, line))| self.note_step(kind, cost, || line));
+    }
+
+    pub(crate) fn note_step(&mut self, kind: (Role, String), cost: Duration, line: impl FnOnce() -> String) {
+        let worst = self.worst_steps.entry(kind).or_default();
+        if cost > worst.0 {
+            *worst = (cost, line());
+        }
+    }
+
+    /// The cost of the worst step for each role and cause, and a line about it. The worst of all comes first.
+    pub fn worst_steps(&self) -> Vec<&(Duration, String)> {
+        let mut steps = Vec::from_iter(self.worst_steps.values());
+        steps.sort_by(|a, b| b.cmp(a));
+        steps
+    }
+
+    /// Cases of a clause that all held.
+    pub(crate) fn held_often(&mut self, clause: Clause, cases: u64) {
+        self.tallies.entry(clause).or_default().cases += cases;
     }
 
     /// One case of a clause.
@@ -137,6 +165,10 @@ impl fmt::Display for Verdict {
             writeln!(f, "{promise:<13} {words:<73} {:>10} cases  {outcome}", self.cases(clause))?;
         }
         self.remarks.iter().try_for_each(|remark| writeln!(f, "{remark}"))?;
+        if !self.worst_steps.is_empty() {
+            writeln!(f, "The worst steps, as long as they would take on a server:")?;
+            self.worst_steps().iter().take(STEPS_LISTED).try_for_each(|(_, line)| writeln!(f, "  {line}"))?;
+        }
         for (clause, tally) in self.violated() {
             writeln!(f, "\nBroken ({clause:?}): {}", clause.promise_and_words().1)?;
             tally.story.iter().try_for_each(|line| writeln!(f, "  {line}"))?;

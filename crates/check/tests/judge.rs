@@ -6,8 +6,9 @@ use floodline_api::{Age, DeviceId, Kind, Stage, UpdateId, VersionView};
 use floodline_check::history::{
     Change, Decision, Event, Extent, Owed, OwnWrite, Part, Piece, Shown, Value, View, What, Write,
 };
-use floodline_check::{Clause, Device, Fate, History, judge};
+use floodline_check::{Clause, Device, Fate, History, MAX_STEP, Recorder, judge};
 use floodline_fleet::Role;
+use floodline_meter::{Step, Work};
 use floodline_record::Writer;
 
 const SHELTER: DeviceId = DeviceId(1);
@@ -834,4 +835,19 @@ fn an_order_that_was_refused_hides_nothing() {
     tale.tell(SHELTER, What::Decided(record, Decision::Order, None));
     tale.tell(SHELTER, What::CalledErased { record, is_final: false, erasure: None });
     assert_eq!(tale.broken(), [Clause::Hidden]);
+}
+
+#[test]
+fn one_step_that_passes_the_bound_breaks_its_clause_and_is_reported() {
+    let searches = |count| floodline_meter::counting(|| floodline_meter::count(Work::Search, count)).1;
+    let most = MAX_STEP.div_duration_f64(searches(1).cost()) as usize;
+    for (worst, is_broken) in [(3, false), (most, false), (most + 1, true)] {
+        let recorder = Recorder::new(Tale::new().history.devices, Default::default(), 0);
+        for (cause, count) in [("poll", 1), ("Tidy", worst), ("poll", 2)] {
+            recorder.worked(Duration::ZERO, ANA, &Step { cause: cause.into(), work: searches(count) });
+        }
+        let verdict = judge(&recorder.finish());
+        assert_eq!((verdict.cases(Clause::Bounded), !verdict.passed()), (3, is_broken));
+        assert!(verdict.worst_steps()[0].1.contains("Tidy"), "{verdict}");
+    }
 }

@@ -1,4 +1,4 @@
-//! Lets replicas in one process do each costly check once between them.
+//! Lets replicas in one process do each costly check once between them. Each is still charged for its work.
 
 use std::any::Any;
 use std::collections::{BTreeMap, HashSet, VecDeque};
@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use floodline_fleet::SecretKey;
 
+use crate::meter::{self, Counts, Work};
 use crate::rows::encode;
 
 type Key = [u8; 32];
@@ -63,9 +64,15 @@ impl Checks {
         input: &[&[u8]],
         check: impl FnOnce() -> Result<T, E>,
     ) -> Result<Arc<T>, E> {
-        self.recall(input).map_or_else(|| Ok(self.remember(input, check()?)), Ok)
+        if let Some(passed) = self.recall::<(Arc<T>, Counts)>(input) {
+            passed.1.charge();
+            return Ok(passed.0.clone());
+        }
+        let (passed, work) = meter::counting(check);
+        Ok(self.remember(input, (Arc::new(passed?), work)).0.clone())
     }
 
+    /// What `remember` was given. The caller must count the work that it is spared.
     pub fn recall<T: Any + Send + Sync>(&self, input: &[&[u8]]) -> Option<Arc<T>> {
         let (key, shard) = find(self.0.as_ref()?, input);
         shard().passed.get(&key)?.clone().downcast().ok()
@@ -106,6 +113,7 @@ impl Checks {
 
     /// Runs `verify`, unless it has passed lately on the same `input`: a key, a purpose, a message and a signature.
     pub fn signature(&self, input: &[&[u8]; 4], verify: impl FnOnce() -> bool) -> bool {
+        meter::count(Work::Signature, 1);
         let Some(shards) = &self.0 else { return verify() };
         let (key, shard) = find(shards, input);
         if shard().signatures.iter().any(|passed| passed.contains(&key)) {
@@ -134,6 +142,20 @@ impl Checks {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_replica_that_is_spared_a_check_is_charged_for_it() {
+        let (checks, mut runs) = (Checks::remembering(), 0);
+        for _ in 0..2 {
+            let check = || {
+                runs += 1;
+                meter::count(Work::Coded, 7);
+                Ok::<_, ()>(())
+            };
+            assert_eq!(meter::counting(|| checks.once(&[b"same"], check)).1[Work::Coded], 7);
+        }
+        assert_eq!(runs, 1);
+    }
 
     #[test]
     fn vouching_covers_only_what_the_key_has_signed() {

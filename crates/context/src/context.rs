@@ -6,6 +6,7 @@ use floodline_disk::Disk;
 use floodline_record::Timestamp;
 use rand_chacha::ChaCha20Rng;
 
+use crate::meter::Meter;
 use crate::port::{Action, Millis};
 use crate::release::Wire;
 use crate::timers::Timers;
@@ -28,6 +29,7 @@ pub struct Context {
     /// What the next poll will return.
     pub actions: Vec<Action>,
     pub workers: Workers,
+    pub meter: Meter,
 }
 
 impl Context {
@@ -52,6 +54,7 @@ impl Context {
             timers: Timers::default(),
             actions: Vec::new(),
             workers: Workers::default(),
+            meter: Meter::default(),
         }
     }
 }

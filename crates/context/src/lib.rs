@@ -6,7 +6,7 @@ pub mod budget;
 mod checks;
 mod context;
 pub mod fault;
-pub mod meter;
+pub use floodline_meter as meter;
 pub mod port;
 pub mod release;
 pub mod rows;

@@ -12,7 +12,15 @@ pub type Work = Box<dyn FnOnce() + Send>;
 
 /// The default does all work at once, on the replica's thread, so that a seed replays any run.
 #[derive(Clone, Default)]
-pub struct Workers(Option<Arc<Threads>>);
+pub struct Workers(Staff);
+
+#[derive(Clone, Default)]
+enum Staff {
+    #[default]
+    None,
+    Simulated,
+    Threads(Arc<Threads>),
+}
 
 struct Threads {
     spawn: Box<dyn Fn(Work) + Send + Sync>,
@@ -27,21 +35,33 @@ pub enum Job<T> {
 
 impl Workers {
     pub fn new(spawn: impl Fn(Work) + Send + Sync + 'static) -> Self {
-        Self(Some(Arc::new(Threads { spawn: Box::new(spawn), is_awaited: AtomicBool::new(false) })))
+        Self(Staff::Threads(Arc::new(Threads { spawn: Box::new(spawn), is_awaited: AtomicBool::new(false) })))
+    }
+
+    /// As the default, but the replica's steps are not charged for the work that threads would have done.
+    pub fn simulated() -> Self {
+        Self(Staff::Simulated)
+    }
+
+    fn threads(&self) -> Option<&Threads> {
+        if let Staff::Threads(threads) = &self.0 { Some(threads) } else { None }
     }
 
     /// Whether the replica has found a result missing since the last call.
     pub fn take_awaited(&self) -> bool {
-        self.0.as_ref().is_some_and(|threads| threads.is_awaited.swap(false, Ordering::Relaxed))
+        self.threads().is_some_and(|threads| threads.is_awaited.swap(false, Ordering::Relaxed))
     }
 
     /// Whether work on so many updates goes to another thread.
     pub fn take_on(&self, updates: u32) -> bool {
-        self.0.is_some() && updates >= FEWEST_UPDATES
+        !matches!(self.0, Staff::None) && updates >= FEWEST_UPDATES
     }
 
     pub fn start<T: Send + 'static>(&self, updates: u32, work: impl FnOnce() -> T + Send + 'static) -> Job<T> {
-        let Some(threads) = self.0.as_ref().filter(|_| self.take_on(updates)) else { return Job::Done(work()) };
+        if !self.take_on(updates) {
+            return Job::Done(work());
+        }
+        let Some(threads) = self.threads() else { return Job::Done(crate::meter::apart(work).0) };
         let (sender, result) = sync_channel(1);
         (threads.spawn)(Box::new(move || _ = sender.send(work())));
         Job::Running(result, self.clone())
@@ -57,7 +77,7 @@ impl<T> Job<T> {
         };
         result.try_recv().map_err(|error| {
             assert!(error == TryRecvError::Empty, "a worker has panicked");
-            workers.0.iter().for_each(|threads| threads.is_awaited.store(true, Ordering::Relaxed));
+            workers.threads().iter().for_each(|threads| threads.is_awaited.store(true, Ordering::Relaxed));
             Self::Running(result, workers)
         })
     }

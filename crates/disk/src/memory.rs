@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use floodline_meter::{Work, count_row};
+
 use crate::{Disk, DiskError, Table};
 
 type Key = (Table, Vec<u8>);
@@ -59,6 +61,7 @@ impl MemoryDisk {
     }
 
     fn change(&self, key: Key, value: Option<Vec<u8>>) {
+        count_row(Work::RowWritten, value.as_ref().map_or(0, Vec::len));
         let mut contents = self.contents();
         let old = contents.replace(&key, value);
         contents.undo.push((key, old));
@@ -71,11 +74,15 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
-        self.contents().rows.get(&(table, key.to_vec())).cloned()
+        let row = self.contents().rows.get(&(table, key.to_vec())).cloned();
+        count_row(Work::RowRead, row.as_ref().map_or(0, Vec::len));
+        row
     }
 
     fn scan(&self, table: Table, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
+        count_row(Work::RowRead, 0);
         for ((found, key), value) in self.contents().rows.range((table, from.to_vec())..) {
+            count_row(Work::RowScanned, value.len());
             if *found != table || !visit(key, value) {
                 break;
             }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use floodline_api::{ALIAS, EntryId, LEFT_AS, List, MAX_RESULTS, MarkedEntry, Scope, Search};
 use floodline_context::Millis;
 use floodline_context::budget::Budget;
-use floodline_context::meter::Work;
+use floodline_context::meter::{self, Work};
 use floodline_context::rows::encode;
 use floodline_disk::{Disk, MemoryDisk, Table};
 use floodline_fleet::Role;
@@ -325,7 +325,7 @@ impl Index {
 
     /// The record, if it may be shown: that takes the record that it is about as well.
     pub fn showable(&self, disk: &dyn Disk, log: &Log, id: RecordId) -> Option<Record> {
-        log.meter.add(Work::Read, 1);
+        meter::count(Work::Read, 1);
         let record = self.get(disk, id)?;
         (self.is_complete() || self.subjects(disk, log, &record).is_some()).then_some(record)
     }
@@ -502,7 +502,7 @@ impl Index {
 
     /// The best matches, and whether the search stopped short of others.
     pub fn search(&self, disk: &dyn Disk, log: &Log, search: &Search) -> (Vec<Match>, bool) {
-        log.meter.add(Work::Search, 1);
+        meter::count(Work::Search, 1);
         // The rounds below depend on the limit alone, so every page of one search meets the names in the same order.
         let limit = search.limit.clamp(1, MAX_RESULTS) as usize;
         let (mut matches, mut bytes) = (Vec::new(), 0);

@@ -3,6 +3,7 @@
 use floodline_api::{RecordId, Request, Response, Session};
 use floodline_disk::{Disk, DiskError};
 pub use floodline_node::driven::{Input, Output};
+use floodline_replica::meter::Step;
 use floodline_replica::{Millis, Now, Replica, Ticket};
 
 use crate::{Founding, LabError, Settings, Time};
@@ -27,6 +28,11 @@ pub trait Device: Send {
     /// How long its last step would have taken. Its outputs are held back until then, and so is its next step.
     fn computing_time(&mut self) -> Time {
         Time::ZERO
+    }
+
+    /// The costliest call of its replica in its last step, if its work is counted.
+    fn take_worst_step(&mut self) -> Option<Step> {
+        None
     }
 
     /// Kills it, and loses what was not synced.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use floodline_api::{Create, DeviceId, RecordId, Request, Response, Session, Stage, UpdateId};
 use floodline_disk::{Disk, DiskError, Table};
 use floodline_replica::Ticket;
+use floodline_replica::meter::Step;
 
 use crate::Time;
 use crate::scenario::FaultKind;
@@ -52,6 +53,8 @@ pub enum Happening<'a> {
         update: UpdateId,
         stage: Stage,
     },
+    /// The costliest thing that a simulated device has just done in one go.
+    Worked(&'a Step),
     /// A fault is about to strike. Whatever it does to the disk comes with no `Commit`.
     Fault {
         kind: FaultKind,

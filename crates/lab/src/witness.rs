@@ -178,6 +178,7 @@ impl Observer for Witness {
                 recorder.answered(at, device, ticket.0, response)
             }
             Happening::Staged { update, stage } => recorder.reached(at, device, update, stage),
+            Happening::Worked(step) => recorder.worked(at, device, step),
             Happening::Fault { kind, span } => self.fates(device, kind, span).into_iter().for_each(befell),
             Happening::DiskFailed(error) => {
                 befell(Fate::Down);

@@ -36,7 +36,7 @@ use std::sync::Arc;
 
 use floodline_context::Checks;
 use floodline_context::fault::Fault;
-use floodline_context::meter::{Meter, Work};
+use floodline_context::meter::{self, Work};
 use floodline_context::rows::{Rows, encode, number_in};
 use floodline_context::trailing::Trailing;
 use floodline_context::version::{HighWaterMarks, Position, Span, Stream, VersionVector};
@@ -201,7 +201,6 @@ pub struct Log {
     pub handheld: Option<DeviceId>,
     /// Another replica in the process may have opened the same segment.
     pub checks: Checks,
-    pub meter: Meter,
     /// Records that have had an update which may or may not have been a repeat, since `take_doubted`.
     doubted: BTreeSet<RecordId>,
     /// Records to which an edit came before the create.
@@ -337,7 +336,7 @@ impl Log {
     }
 
     pub fn items_from(&self, offset: Offset) -> impl DoubleEndedIterator<Item = (Offset, &Item)> {
-        self.items.range(offset..).map(|(&offset, item)| (offset, item))
+        self.items.range(offset..).inspect(|_| meter::count(Work::Item, 1)).map(|(&offset, item)| (offset, item))
     }
 
     /// The devices whose updates were new in the item at that offset.
@@ -348,7 +347,7 @@ impl Log {
 
     /// The positions that updates were given again.
     pub fn repeats(&self) -> impl Iterator<Item = (Position, UpdateId)> {
-        let items = self.items.values();
+        let items = self.items.values().inspect(|item| meter::count(Work::Item, 1 + item.repeats.len()));
         items.flat_map(|item| item.repeats.iter().map(|&(n, id)| (Position { stream: item.span.stream, n }, id)))
     }
 
@@ -361,7 +360,7 @@ impl Log {
     }
 
     pub fn loose_spans(&self) -> impl Iterator<Item = Span> + '_ {
-        self.unsealed.values().copied()
+        self.unsealed.values().inspect(|_| meter::count(Work::Item, 1)).copied()
     }
 
     /// Adds a verified segment that the vector admits. Returns the updates that are certainly new, in order.
@@ -554,7 +553,7 @@ impl Log {
         if opened.as_ref().is_none_or(|(opened, _)| *opened != offset) {
             let bytes = disk.get(Table::Segments, &key)?;
             let segment = Segment::recall(&bytes, &self.checks).or_else(|| Segment::reopen(&bytes).map(Arc::new))?;
-            self.meter.add(Work::Decoding, segment.updates.len());
+            meter::count(Work::Decoding, segment.updates.len());
             *opened = Some((offset, segment));
         }
         opened.as_ref().map(|(_, segment)| segment.clone())

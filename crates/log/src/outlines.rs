@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use floodline_context::meter::Work;
+use floodline_context::meter::{self, Work};
 use floodline_context::version::{Position, Span};
 use floodline_disk::Disk;
 use floodline_record::{Digest, Update, UpdateId};
@@ -113,7 +113,7 @@ impl Log {
 
     /// The update at a position whose summary the log retains, and how many summaries were decoded to find it.
     pub fn id_at(&self, disk: &dyn Disk, position: Position) -> (Option<UpdateId>, usize) {
-        self.meter.add(Work::Position, 1);
+        meter::count(Work::Position, 1);
         let Some((offset, held)) = self.overlapping(position.into()).next() else { return (None, 0) };
         let (mut outlines, index) = (self.outlines.borrow_mut(), (position.n - held.first) as usize);
         if let Some(stubs) = outlines.whole.lists.get(&offset) {

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use floodline_context::Checks;
 use floodline_context::fault::Fault;
+use floodline_context::meter;
 use floodline_context::version::{Position, VersionVector};
 use floodline_context::workers::{Job, Workers};
 use floodline_fleet::Role;
 use floodline_membership::Membership;
-use floodline_record::{Update, UpdateId, unpack, unpack_unchecked};
+use floodline_record::{Update, UpdateId, count_coding, unpack, unpack_unchecked};
 
 use super::cores::without_digest;
 use super::entry::Chain;
@@ -49,9 +50,9 @@ fn unpacked(packed: &[u8]) -> Result<Vec<Update>, Fault> {
 }
 
 impl Segment {
-    /// The segment with these bytes, if `checks` remembers that it has passed.
+    /// The segment with these bytes, if `checks` remembers that it has passed. The caller is charged for decoding it.
     pub(super) fn recall(bytes: &[u8], checks: &Checks) -> Option<Arc<Self>> {
-        checks.recall(&[b"slice", bytes])
+        checks.recall(&[b"slice", bytes]).inspect(|it: &Arc<Self>| count_coding(it.updates.iter().map(Arc::as_ref)))
     }
 
     /// Has `checks` count these bytes as verified, for a simulation that has itself made them of this segment.
@@ -91,7 +92,10 @@ impl Verifying {
         membership: &Membership,
         workers: &Workers,
     ) -> Job<Result<Verification, Fault>> {
-        if let Some(segment) = Segment::recall(bytes, &membership.checks) {
+        if let (Some(segment), decoding) = meter::apart(|| Segment::recall(bytes, &membership.checks)) {
+            if updates.is_none() && !workers.take_on(segment.span.last - segment.span.first) {
+                decoding.charge();
+            }
             return Job::Done(Ok(Verification::Passed(segment)));
         }
         let Ok((sealed, [])) = postcard::take_from_bytes::<Sealed>(bytes) else {

@@ -43,7 +43,8 @@ fn packed(checks: &Checks, updates: &[&Update]) -> Vec<u8> {
         return pack();
     }
     let input = [&b"packed run"[..], &encode(updates)];
-    Vec::clone(&checks.recall(&input).unwrap_or_else(|| checks.remember(&input, pack())))
+    let Ok(packed) = checks.once(&input, || Ok::<_, std::convert::Infallible>(pack()));
+    Vec::clone(&packed)
 }
 
 fn unpacked(checks: &Checks, packed: &[u8]) -> Option<Arc<Vec<Update>>> {

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use floodline_disk::{Disk, DiskError, Table};
+use floodline_replica::meter::{Work, count_row};
 use floodline_store::Store;
 
 use crate::Pulse;
@@ -64,12 +65,17 @@ struct GroupedDisk {
 impl Disk for GroupedDisk {
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
         let row = self.store.get(table, key);
+        count_row(Work::RowRead, row.as_ref().map_or(0, Vec::len));
         self.pulse.beat();
         row
     }
 
     fn scan(&self, table: Table, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
-        self.store.scan(table, from, visit);
+        count_row(Work::RowRead, 0);
+        self.store.scan(table, from, &mut |key, value| {
+            count_row(Work::RowScanned, value.len());
+            visit(key, value)
+        });
     }
 
     fn report_undecodable(&self, table: Table, key: &[u8]) {
@@ -78,12 +84,14 @@ impl Disk for GroupedDisk {
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
         self.group.state().bytes += ROW_BYTES + key.len() + value.len();
+        count_row(Work::RowWritten, value.len());
         self.store.put(table, key, value);
         self.pulse.beat();
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) {
         self.group.state().bytes += ROW_BYTES + key.len();
+        count_row(Work::RowWritten, 0);
         self.store.delete(table, key);
     }
 

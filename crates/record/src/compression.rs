@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 
+use floodline_meter::{Work, count};
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::stream::raw::CParameter;
 use zstd::zstd_safe::get_frame_content_size;
@@ -21,6 +22,7 @@ fn compressor() -> Compressor<'static> {
 
 /// Compresses prose, with tables that a handheld can afford.
 pub fn deflate(bytes: &[u8]) -> Vec<u8> {
+    count(Work::CompressedByte, bytes.len());
     let packed = match bytes.len() {
         ..=SHORT_BYTES => COMPRESSOR.with_borrow_mut(|it| it.compress(bytes)),
         _ => compressor().compress(bytes),
@@ -34,6 +36,7 @@ pub fn deflate(bytes: &[u8]) -> Vec<u8> {
 pub fn deflate_quickly(bytes: &[u8]) -> Vec<u8> {
     match bytes.len() {
         ..=QUICK_BYTES => {
+            count(Work::CompressedByte, bytes.len() / 5);
             QUICK_COMPRESSOR.with_borrow_mut(|it| it.compress(bytes)).expect("compressing in memory cannot fail")
         }
         _ => deflate(bytes),

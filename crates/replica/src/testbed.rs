@@ -13,6 +13,7 @@ use rand_chacha::rand_core::RngCore;
 use serde_json::{Value, json};
 
 use crate::link::message::Bond;
+use crate::meter::{Meter, Reading};
 use crate::{
     Action, Address, Bookmark, Consignment, Freight, Heard, LinkId, Millis, Now, Options, Replica, Source, Unloaded,
 };
@@ -105,7 +106,14 @@ impl Testbed {
     pub fn of(enrolments: Vec<Enrolment>) -> Self {
         let open = |(enrolment, n)| {
             let disk = Box::new(MemoryDisk::new(1 << 30));
-            Replica::open(enrolment, disk, Options::default(), [n; 32], Now::default()).unwrap()
+            Replica::open(
+                enrolment,
+                disk,
+                Options { meter: Meter::counting(), ..Options::default() },
+                [n; 32],
+                Now::default(),
+            )
+            .unwrap()
         };
         let devices = enrolments.into_iter().zip(0_u8..).map(open).collect();
         let mut bed = Self {
@@ -212,7 +220,7 @@ impl Testbed {
         let mut old = self.devices.remove(device);
         let mementos = self.mementos.get(&device).cloned().unwrap_or_default();
         let (options, mut seed) =
-            (Options { is_read_only, mementos, wire: old.cx.wire, ..Options::default() }, [0; 32]);
+            (Options { is_read_only, mementos, wire: old.cx.wire, meter: old.cx.meter, ..Options::default() }, [0; 32]);
         old.cx.rng.fill_bytes(&mut seed);
         let now = Now { wall: old.cx.wall, steady: self.now };
         self.devices.insert(device, Replica::open(old.enrolment, old.cx.disk, options, seed, now).unwrap());
@@ -284,6 +292,11 @@ impl Testbed {
     pub fn scatter(&mut self) {
         self.gathered.take().into_iter().flatten().for_each(|contact| self.cut(contact));
         self.devices.iter_mut().for_each(|device| device.hear(Vec::new()));
+    }
+
+    /// The device's work since this was last asked, and its costliest step.
+    pub fn work(&self, device: usize) -> Reading {
+        self.devices[device].cx.meter.read()
     }
 
     pub fn wait(&mut self, span: Millis) {

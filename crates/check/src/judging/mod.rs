@@ -13,6 +13,7 @@ mod order;
 mod past;
 mod repairs;
 mod sights;
+mod steps;
 mod stories;
 mod unsampled;
 mod values;
@@ -29,6 +30,7 @@ use foldhash::{HashMap, HashSet};
 
 pub(crate) use self::ledger::digest;
 use self::ledger::{Ledger, WriteNo};
+pub use self::steps::MAX_STEP;
 use crate::history::{Event, Fate, History, What, index};
 use crate::{Clause, Verdict};
 
@@ -55,6 +57,7 @@ pub fn judge(history: &History) -> Verdict {
     judge.check_unproven(&mut verdict);
     judge.check_ending(&mut verdict);
     judge.check_erasures_in_the_end(&mut verdict);
+    judge.check_steps(&mut verdict);
     verdict.remarks = judge.remarks();
     verdict
 }

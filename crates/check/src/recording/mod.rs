@@ -14,9 +14,11 @@ use std::sync::{Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, UpdateId};
+use floodline_meter::Step;
 use floodline_record::Timestamp;
 
-use crate::history::{Device, Event, Fate, History, Unsampled, What, index};
+use crate::MAX_STEP;
+use crate::history::{Device, Event, Fate, History, Steps, Unsampled, What, index};
 
 /// Beyond this many writes, only a sample of the records is followed.
 const MOST_WRITES_FOLLOWED: u64 = 150_000;
@@ -38,6 +40,7 @@ pub struct Recorder {
     contacts: Mutex<Vec<(Duration, String, String)>>,
     rows: Mutex<disks::Rows>,
     disks: Vec<Mutex<disks::Known>>,
+    steps: Vec<Mutex<Steps>>,
     stand_ins: Mutex<stand_ins::StandIns>,
     /// The records of each erasure.
     erasures: Mutex<std::collections::BTreeMap<floodline_api::ErasureId, Vec<RecordId>>>,
@@ -68,6 +71,7 @@ impl Recorder {
             contacts: Mutex::default(),
             rows: Mutex::default(),
             disks: devices.iter().map(|_| Mutex::default()).collect(),
+            steps: devices.iter().map(|_| Mutex::default()).collect(),
             stand_ins: Mutex::default(),
             erasures: Mutex::default(),
             movers: HashSet::new(),
@@ -100,6 +104,15 @@ impl Recorder {
         self.note(at, device, What::Befell(fate));
     }
 
+    pub fn worked(&self, at: Duration, device: DeviceId, step: &Step) {
+        let (Steps { count, costly }, cost) = (&mut *lock(&self.steps[index(device)]), step.work.cost());
+        *count += 1;
+        if cost > MAX_STEP / 10 || costly.last().is_none_or(|(_, last)| last.work.cost() < cost) {
+            costly.pop_if(|(_, last)| last.work.cost() <= MAX_STEP / 10);
+            costly.push((at, step.clone()));
+        }
+    }
+
     /// A contact begins. Each side is a device or a camp.
     pub fn met(&self, at: Duration, a: &str, b: &str) {
         lock(&self.contacts).push((at, a.into(), b.into()));
@@ -111,7 +124,9 @@ impl Recorder {
         events.extend(self.unanswered());
         events.extend(lock(&self.censuses).iter().map(|&at| Event { at, device: DeviceId(1), what: What::Census }));
         events.sort_by_key(|event| event.at);
+        let steps = (1..).map(DeviceId).zip(self.steps.iter().map(|steps| std::mem::take(&mut *lock(steps))));
         let mut history = History {
+            steps: steps.filter(|(_, steps)| steps.count > 0).collect(),
             unsampled: self.take_unsampled(),
             start: self.start.0,
             one_record_in: self.one_record_in,

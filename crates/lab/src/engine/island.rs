@@ -193,6 +193,9 @@ impl<'a> Island<'a> {
             Ok(turn) => turn,
             Err(trouble) => return self.fail(slot, trouble),
         };
+        if let Some(step) = station.device.take_worst_step() {
+            self.observe(slot, Happening::Worked(&step));
+        }
         self.check_cache(slot)?;
         let station = &mut self.stations[slot];
         match station.device.computing_time() {

@@ -3,7 +3,7 @@
 //! The rates are the CPU times of release programs on one core of a server. See journal/charging-for-computing.md.
 
 use floodline_fleet::Role;
-use floodline_replica::meter::{Meter, Work};
+use floodline_replica::meter::{self, Work};
 
 use crate::Time;
 
@@ -26,10 +26,10 @@ pub struct Counts {
     pub news: usize,
     pub bytes_received: usize,
     pub bytes_sent: usize,
+    pub metered: meter::Counts,
 }
 
-/// The time for the `counts` and for what the `meter` has counted since it was last read.
-pub fn time_for(role: Role, counts: &Counts, meter: &Meter) -> Time {
+pub fn time_for(role: Role, counts: &Counts) -> Time {
     // A shelter also indexes every update, and matches the names that come with bodies.
     let (an_update, a_byte, slowness) = match role {
         Role::Shelter => (41.0, 0.300, 1.0),
@@ -43,9 +43,9 @@ pub fn time_for(role: Role, counts: &Counts, meter: &Meter) -> Time {
         (counts.news, an_update),
         (counts.bytes_received, a_byte),
         (counts.bytes_sent, SENDING_A_BYTE),
-        (meter.take(Work::Read), READ),
-        (meter.take(Work::Search), SEARCH),
-        (meter.take(Work::Decoding), DECODING_A_SUMMARY),
+        (counts.metered[Work::Read] as usize, READ),
+        (counts.metered[Work::Search] as usize, SEARCH),
+        (counts.metered[Work::Decoding] as usize, DECODING_A_SUMMARY),
     ];
     Time((slowness * work.into_iter().map(|(count, rate)| count as f64 * rate).sum::<f64>()) as i64)
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use floodline_api::DeviceId;
 use floodline_disk::{Damage, Disk, DiskError, Table};
 use floodline_fleet::Enrolment;
+use floodline_replica::meter::{Work, count, count_row};
 use parking_lot::Mutex;
 
 use super::computing::Counts;
@@ -230,8 +231,12 @@ impl SimDisk {
 impl Disk for SimDisk {
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
         let mut state = self.state.lock();
+        count(Work::RowRead, 1);
         match state.image.cell(table, &Key::new(key))? {
-            Cell::Value(value) => return Some(value.to_vec()),
+            Cell::Value(value) => {
+                count(Work::RowByte, value.len());
+                return Some(value.to_vec());
+            }
             Cell::Deleted => {}
             Cell::Damaged => state.found_damaged = true,
         }
@@ -240,6 +245,11 @@ impl Disk for SimDisk {
 
     fn scan(&self, table: Table, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         let state = &mut *self.state.lock();
+        count(Work::RowRead, 1);
+        let mut visit = |key: &[u8], value: &[u8]| {
+            count_row(Work::RowScanned, value.len());
+            visit(key, value)
+        };
         let go_on = |(key, cell): (&Key, &Cell)| {
             state.found_damaged |= matches!(cell, Cell::Damaged);
             !matches!(cell, Cell::Value(value) if !visit(key, value))
@@ -257,12 +267,14 @@ impl Disk for SimDisk {
     }
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
+        count_row(Work::RowWritten, value.len());
         // Each device's own bookkeeping is like no other's, and changes all the time.
         let is_private = matches!(table, Table::State | Table::Outbox | Table::Cache | Table::CacheJournal);
         self.change(table, key, Cell::Value(if is_private { value.into() } else { self.values.share(value) }));
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) {
+        count(Work::RowWritten, 1);
         self.change(table, key, Cell::Deleted);
     }
 

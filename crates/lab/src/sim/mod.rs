@@ -16,8 +16,8 @@ use floodline_api::{RecordId, Request};
 use floodline_disk::Disk;
 use floodline_fleet::{Enrolment, Role};
 use floodline_node::driven::{SEND_BUFFER_BYTES, Switchboard};
-use floodline_replica::meter::Meter;
-use floodline_replica::{Action, Checks, Consignment, Mementos, Now, Options, Replica, Ticket, Wire};
+use floodline_replica::meter::{Meter, Reading, Step};
+use floodline_replica::{Action, Checks, Consignment, Mementos, Now, Options, Replica, Ticket, Wire, Workers};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -80,13 +80,20 @@ fn devices(
         }
         let mut enrolment = enrolment.clone();
         options.checks.vouch_for(&mut enrolment.secret);
-        let meter = if settings.charges_for_computing { Meter::counting() } else { Meter::default() };
+        let workers = if spec.role == Role::Handheld { Workers::default() } else { Workers::simulated() };
         // In a fleet that is being upgraded, the others are as old as they may be.
         let wire = if settings.upgrades.is_empty() { options.wire } else { Wire::BASE };
         let mut device = Simulated {
             enrolment,
-            options: Options { pool: founding.pooling.pool_of(id), meter, wire, ..options.clone() },
+            options: Options {
+                pool: founding.pooling.pool_of(id),
+                meter: Meter::counting(),
+                workers,
+                wire,
+                ..options.clone()
+            },
             upgraded: settings.upgrades.get(&index).copied(),
+            worst_step: None,
             work: settings.charges_for_computing.then(Counts::default),
             disk,
             images: BTreeMap::new(),
@@ -109,6 +116,7 @@ struct Simulated {
     upgraded: Option<Time>,
     /// Of its last step, if it is charged for computing.
     work: Option<Counts>,
+    worst_step: Option<Step>,
     disk: SimDisk,
     images: BTreeMap<u32, (Image, Mementos)>,
     keeps_mementos: bool,
@@ -182,7 +190,10 @@ impl Device for Simulated {
         if let Some(digest) = &self.digest {
             digest.add_turn(at, &turn);
         }
+        let Reading { all, worst } = self.options.meter.read();
+        self.worst_step = Some(worst);
         if self.work.is_some() {
+            work.metered = all;
             for output in &turn.outputs {
                 work.bytes_sent += if let Output::Send { bytes, .. } = output { bytes.len() } else { 0 };
             }
@@ -194,7 +205,11 @@ impl Device for Simulated {
 
     fn computing_time(&mut self) -> Time {
         let role = self.enrolment.certificate.claims.role;
-        self.work.as_ref().map_or(Time::ZERO, |work| computing::time_for(role, work, &self.options.meter))
+        self.work.as_ref().map_or(Time::ZERO, |work| computing::time_for(role, work))
+    }
+
+    fn take_worst_step(&mut self) -> Option<Step> {
+        self.worst_step.take()
     }
 
     fn stop(&mut self) {

@@ -1,6 +1,7 @@
 //! The receiving end of a link's deltas.
 
 use floodline_context::Checks;
+use floodline_context::meter::{self, Work};
 use floodline_context::rows::encode;
 use floodline_context::version::Span;
 use floodline_record::{Coder, Digests};
@@ -45,6 +46,7 @@ impl Receiving {
         }
         let (course, restored) = match &*course.fingerprint.share(checks, None) {
             Some(outcome) => {
+                meter::count(Work::Coded, span.length().unwrap_or(0));
                 let restored = Restored { bytes: outcome.stored.clone(), updates: None };
                 (Course { model_bytes: outcome.model_bytes, ..course }, restored)
             }

@@ -22,6 +22,7 @@ mod symbols;
 mod tally;
 mod values;
 
+use floodline_meter::{Work, count};
 use serde::{Deserialize, Serialize};
 
 use self::channel::Channel;
@@ -84,6 +85,14 @@ pub fn pack_adaptive<'a>(updates: impl IntoIterator<Item = &'a Update>) -> Vec<u
     Coder::default().encode(updates, Digests::Kept)
 }
 
+/// Counts the work of encoding or decoding these updates.
+pub fn count_coding<'a>(updates: impl IntoIterator<Item = &'a Update>) {
+    for update in updates {
+        count(Work::Coded, 1);
+        count(Work::CodedByte, update.changes.iter().map(|change| change.text().len()).sum());
+    }
+}
+
 fn header(batch: &[u8]) -> Option<(Header, &[u8])> {
     postcard::take_from_bytes::<Header>(batch).ok()
 }
@@ -118,6 +127,7 @@ impl Coder {
         mut costs: Option<&mut Costs>,
     ) -> Vec<u8> {
         let updates: Vec<_> = updates.into_iter().collect();
+        count_coding(updates.iter().copied());
         for state in self.0.take().map(Some).into_iter().chain([None]) {
             let (follows, model) = state.unzip();
             let mut model = model.unwrap_or_else(|| Box::new(Model::new(Tag::Current)));
@@ -140,6 +150,10 @@ impl Coder {
     /// Decodes a key frame, or the batch after the last one. It is safe on any bytes, and returns only well-formed
     /// updates. After an error it can only go on from a key frame.
     pub fn decode(&mut self, batch: &[u8]) -> Result<Vec<Update>, Malformed> {
+        self.decode_uncounted(batch).inspect(|updates| count_coding(updates))
+    }
+
+    fn decode_uncounted(&mut self, batch: &[u8]) -> Result<Vec<Update>, Malformed> {
         let state = self.0.take();
         let Some((header, coded)) = header(batch) else { return unpack_columns(batch) };
         let mut model = match (

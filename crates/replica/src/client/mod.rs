@@ -189,6 +189,7 @@ impl Replica {
     /// Answers a request if that can be done now, and otherwise sets about it.
     fn pursue(&mut self, number: u64) {
         let Some(pending) = self.clients.pending.get(&number) else { return };
+        let _part = crate::meter::part(&pending.request);
         let (query, behind) = (self.query_for(&pending.request), self.sessions().is_behind(pending.token.as_ref()));
         let (deadline, doubt) =
             (pending.deadline, pending.token.as_ref().and_then(|token| self.sessions().unproven(token)));

@@ -66,17 +66,12 @@ impl Deref for IndexedLog {
 }
 
 impl IndexedLog {
-    #[cfg(test)]
-    pub fn count_work_with(&mut self, meter: crate::meter::Meter) {
-        self.log.meter = meter;
-    }
-
     /// New items get offsets from `first_free` on, or later ones.
     pub fn open(disk: &dyn Disk, me: &Claims, options: &Options, wall: Timestamp, first_free: Offset) -> Self {
         let mut log = Log::open(disk);
         log.wall = Some(wall);
         log.handheld = (me.role == Role::Handheld).then_some(me.device);
-        (log.checks, log.meter) = (options.checks.clone(), options.meter.clone());
+        log.checks = options.checks.clone();
         log.keep_clear_of(first_free);
         let index = match options.pool.clone() {
             Some(pool) => Index::open_pooled(disk, &log, me.role, me.device, pool),
@@ -204,9 +199,7 @@ impl IndexedLog {
 
     /// Starts again with an empty log. The segments keep their rows.
     pub fn clear(&mut self, disk: &mut dyn Disk) {
-        let meter = self.log.meter.clone();
         self.log = Log::cleared(disk, &self.log);
-        self.log.meter = meter;
         self.index.start_over(disk, &self.log);
         doubts::note_skip(disk);
     }

@@ -10,4 +10,5 @@ mod outlines;
 mod signed_pasts;
 mod sums;
 mod waits;
+mod work;
 mod writer_proofs;

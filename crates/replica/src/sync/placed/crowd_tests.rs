@@ -47,7 +47,7 @@ impl Camp {
             bed.devices[phone].log.close_segments();
         }
         let meters = Vec::from_iter(bed.devices.iter().map(|_| Meter::counting()));
-        bed.devices.iter_mut().zip(&meters).for_each(|(phone, meter)| phone.log.count_work_with(meter.clone()));
+        bed.devices.iter_mut().zip(&meters).for_each(|(phone, meter)| phone.cx.meter = meter.clone());
         Self { bed, hub, keepers, members, meters }
     }
 
