@@ -54,6 +54,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Freeing a device that signed a write which nobody takes](freeing-a-stranded-device.md)
 - [Draining a camp that has filled](full-camps.md)
 - [What belongs on a full pass](full-passes.md)
+- [Full-size runs, before and after the work on speed](full-size-runs-of-the-bug-round.md)
 - [Harsh worlds](harsh-worlds.md)
 - [A headquarters](headquarters.md)
 - [Hostile worlds of several districts](hostile-districts.md)
@@ -95,6 +96,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Repeated updates in a fleet with no faults](repeats.md)
 - [Moving the replica's methods onto its parts](replica-parts.md)
 - [A pocket that stands still](rescuing-pockets.md)
+- [Resuming a rescue](resuming-a-rescue.md)
 - [Rolling out to a camp](roll-out.md)
 - [Where bodies go, and whether the score earns its place](routing-bodies.md)
 - [Screening every string that leaves the staff's hands](screening-every-string.md)

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-1057 are fixed and 64 are open. A fix has been tried for 30 of the open ones, which are marked "tried" or "partly fixed".
+1064 are fixed and 63 are open. A fix has been tried for 30 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -37,7 +37,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
 - [A sighting's mark waits for a subject that its writer never showed](mark-waits-for-a-subject-that-was-never-shown.md)
 - [A device that joins at one camp and is set up at another labels its places with the first](moved-handheld-labels-places-with-its-first-camp.md) (partly fixed)
-- [Two namesakes were paired with each other's copies](namesakes-are-paired-crosswise.md)
 - [A device answers nothing while it tries again at a repair that had no room](no-answers-during-a-repair-try.md)
 - [No ruling undoes what a publisher and its witness have forged](no-ruling-undoes-a-forged-edition.md) (partly fixed)
 - [One record that needs advice holds up all of a phone's others](one-record-that-needs-advice-holds-up-a-phone.md)
@@ -402,6 +401,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A full drive still failed the desk's pages and backups](full-drive-still-fails-the-desk.md)
 - [A full drive stopped reads, searches and status](full-drive-stops-reads.md)
 - [A token from a full drive hid a restore, and made a wiped phone catch up again](full-drive-token-names-no-moment.md)
+- [A full hub whose cache was ahead of its log threw every pass away](full-hub-throws-every-pass-away.md)
 - [A phone with no room for all its own records said "catching up" for good](full-phone-catches-up-for-good.md)
 - [A full phone's writes stay saved where only drives come](full-phone-hears-of-no-mark-by-drive.md)
 - [A nearly full phone waits for an edit that it never showed](full-phone-is-parked-by-an-unshown-edit.md)
@@ -545,6 +545,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A mark on a guest who had left protected nobody, and invented a sighting](mark-on-a-departed-guest-covers-nobody.md)
 - [A mark took a minute to reach a shelter that was in range](mark-waits-a-minute-in-range.md)
 - [A mark that was made during an outage waited for the next routine seal](mark-waits-after-an-outage.md)
+- ["Pedro & Ana Ruiz" was given to whoever searched for the marked Ana Ruiz](marked-name-beside-a-sign.md)
+- [A marked name such as 佐々木 花子, or one in two scripts, was not found in a text](marked-name-in-an-unspaced-script.md)
 - [A standing search never sent for its matches beyond the first ten](matches-beyond-ten-are-never-fetched.md)
 - [A vehicle's large burst is late to its third disk through a repeater on a slow radio](megabyte-through-a-repeater-on-a-slow-radio.md)
 - [Mending the log corrupted a sound database](mending-the-log-spoils-the-database.md)
@@ -562,6 +564,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A guest with no name became the title of every other row](nameless-row-becomes-a-title.md)
 - [Names had no normal form](names-had-no-normal-form.md)
 - [An import leaves out the namesake of a guest who has left](namesake-of-a-departed-guest-is-left-out.md)
+- [Two namesakes were paired with each other's copies](namesakes-are-paired-crosswise.md)
 - [Namesakes exposed a protected person](namesakes-expose-the-withheld.md)
 - [A narrowed search denied a sighting](narrowed-search-denies-a-sighting.md)
 - [A narrowed search missed a departed guest](narrowing-misses-a-departed-guest.md)
@@ -579,6 +582,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A newer error became a name](newer-error-is-a-name.md)
 - [News stopped at a full phone where two routes meet](news-stops-at-a-full-phone-on-a-border.md)
 - ["No consent" was read as consent](no-consent-is-consent.md)
+- [A phone with no copy erased an unread text beside an amount, or in a place or a guest](no-copy-erases-a-long-place.md)
 - [A shelter that could start no thread stopped when a truck came](no-new-thread-stops-the-shelter.md)
 - [Just after a start, the desk says that it has no unread messages](no-unread-messages-just-after-a-start.md)
 - ["Same person" overruled a concurrent "Not them"](not-them-is-overruled.md)
@@ -768,6 +772,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A reply alerted nobody](reply-alerts-nobody.md)
 - [A report that was filed after a death outranked it](report-outranks-a-death.md)
 - [A rescue made a phone drop the last copies of shown reports](rescue-drops-last-copies.md)
+- [A phone's rescue had to cross in one piece, at the end of a pass](rescue-never-fits-in-a-pass.md)
 - [A correction from a resent form erased a colleague's edit](resent-form-erases-a-colleagues-edit.md)
 - [A report that is deleted and sent again never reaches the tray](resent-report-keeps-a-withdrawn-key.md)
 - [A restart silently ended an open search](restart-empties-an-open-search.md)
@@ -950,6 +955,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A widow was imported as dead, and guests who were here were checked out](status-is-read-by-its-first-word.md)
 - ["Left arm broken" checked a guest out](status-prefix-checks-out.md)
 - [A status with a capital letter meant nothing to the desk](status-with-a-capital.md)
+- [The file of stock totals named a protected person](stock-totals-name-a-protected-person.md)
 - [A stocktake with an ordinary date erased later hand-outs](stocktake-dates-erase-hand-outs.md)
 - [A stocktake was disputed by a hand-out that came before it](stocktake-is-disputed-by-an-earlier-hand-out.md)
 - [A stocktake that is imported on a phone can be disputed by an earlier hand-out](stocktake-on-a-phone-is-needlessly-disputed.md)
