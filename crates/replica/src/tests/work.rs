@@ -34,7 +34,7 @@ fn take_work(bed: &Testbed) -> Vec<Reading> {
 #[track_caller]
 fn assert_is_linear(small: &[Reading], large: &[Reading]) {
     let [few, many] = [small, large].map(|run| run.iter().map(|it| it.all.cost()).sum::<Duration>());
-    let listed = Vec::from_iter(large.iter().take(4).map(|it| it.all.to_string()));
+    let listed = Vec::from_iter(small.iter().take(4).chain(large.iter().take(4)).map(|it| it.all.to_string()));
     assert!(many <= few * 13, "the work has grown from {few:?} to {many:?}: {listed:#?}");
 }
 
@@ -52,9 +52,10 @@ fn work_of_returning(phones: usize, each: usize) -> Vec<Reading> {
 
 #[test]
 fn a_camps_work_grows_only_as_its_returning_writes_and_phones_do() {
-    let small = work_of_returning(3, 100);
-    assert_is_linear(&small, &work_of_returning(3, 1000));
-    assert_is_linear(&small, &work_of_returning(30, 100));
+    // An index stores nothing until it has gathered 512 updates, so a smaller job would seem cheaper than it is.
+    let small = work_of_returning(3, 200);
+    assert_is_linear(&small, &work_of_returning(3, 2000));
+    assert_is_linear(&small, &work_of_returning(30, 200));
 }
 
 /// A truck takes a laptop's backlog to another laptop.
