@@ -10,7 +10,7 @@ use floodline_api::Protection;
 use floodline_fleet::{Delegation, Enrolment, SignedMap};
 use floodline_platform::{create_private_folder, make_private, open_or_create, sync_folder};
 use floodline_store::{OpenError, Rescued, Settings, Store, Unreadable};
-use floodline_vault::{FolderKey, Label, Vault};
+use floodline_vault::{FolderKey, Label, SealedFleet, Vault};
 use serde::{Deserialize, Serialize};
 
 use crate::key_files::{FLEET, FleetFile, KEY, KeyFile, SPARE_KEY, create_vault, save_vault, seal_the_rest};
@@ -39,7 +39,7 @@ pub enum FolderError {
     Mismatched(PathBuf),
     #[error(
         "the fleet file in {} is encrypted, and does not list this device, whose key is from an earlier release: copy \
-         `fleet` from a device of its fleet that has not been upgraded, or that was enrolled with or after this one",
+         `fleet` from a device of its fleet that has not been upgraded, or that the coordinator enrolled with or after this one",
         .0.display()
     )]
     NotListed(PathBuf),
@@ -162,7 +162,10 @@ impl Folder {
     ) -> Result<Self, FolderError> {
         Self::prepare(&path)?;
         if sibling.is_none_or(|sibling| fs::hard_link(sibling.0.join(FLEET), path.join(FLEET)).is_err()) {
-            FleetFile::sealed(&enrolment.fleet).write(&path.join(FLEET))?;
+            // The coordinator seals one file for many folders, whereas a volunteer's phone would do it alone.
+            let seal =
+                if enrolment.certificate.sponsor().is_some() { SealedFleet::for_vaults } else { SealedFleet::new };
+            FleetFile::Sealed(seal(&enrolment.fleet)).write(&path.join(FLEET))?;
         }
         if let Some(map) = &enrolment.fleet.map
             && sibling.is_none_or(|sibling| fs::hard_link(sibling.0.join(MAP), path.join(MAP)).is_err())

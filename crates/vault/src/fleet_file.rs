@@ -35,6 +35,11 @@ impl SealedFleet {
         Self { fleet: Sealed::new(PURPOSE, &fleet.password, fleet), ephemeral: ephemeral.link_key(), passwords }
     }
 
+    /// For a folder that has never had such a key file. It spares one key agreement for each member of the fleet.
+    pub fn for_vaults(fleet: &Fleet) -> Self {
+        Self { fleet: Sealed::new(PURPOSE, &fleet.password, fleet), ephemeral: [0; 32], passwords: BTreeMap::new() }
+    }
+
     /// Nothing if the password is another fleet's.
     pub fn open(&self, password: &[u8; 32]) -> Option<Fleet> {
         self.fleet.open(PURPOSE, password)

@@ -59,6 +59,9 @@ fn a_code_admits_one_volunteer_once() {
     until("the brief code's second is up", || std::time::Instant::now() > brief_ends);
     site.refuses("late", &format!("join {brief} --name Late"), "expired");
 
+    // Her phone has made no key agreement for each device of the fleet.
+    let fleet_bytes = |device: &str| std::fs::metadata(site.path(&format!("devices/{device}/fleet"))).unwrap().len();
+    assert!(fleet_bytes("ana") + 2 * 32 <= fleet_bytes("desk"));
     site.serve("ana");
     site.write("ana", "sighting 'Bo Chen'");
     until("the shelter has her sighting", || site.finds("desk", "Bo Chen"));
