@@ -13,7 +13,7 @@ The first design kept the positions that a restored shelter lacks in the cursor.
 ## PFIF's `entry_date`
 
 A person's export changes with no write to their records: by a namesake's mark, a card in the tray, an expiry, a ruling, or a text's arrival. A feed that is driven by the cursor would need a rule for each, and one forgotten rule leaves a marked person on a public site.
-So each run makes the whole export, and dates whatever differs from the last run's hashes. It cannot skip, and it costs as much as an export. A cheaper feed needs the screen to say whom a change can affect.
+So each run makes the whole export, and dates whatever differs from the last run's hashes. It cannot skip, and it costs as much as an export. A cheaper feed needs the screen to say whom a change can affect, [as it now does](pfif-feed-follows-changes.md).
 
 ## Scopes
 

@@ -174,6 +174,13 @@ impl Reading {
             Self::UnavailableHere { .. } | Self::Erased => None,
         }
     }
+
+    pub fn into_view(self) -> Option<RecordView> {
+        match self {
+            Self::Whole(view) | Self::Partial(view) => Some(view),
+            Self::UnavailableHere { .. } | Self::Erased => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -137,7 +137,7 @@ fn export(
     let outcome = connection.client.download(&format!("/exchange/exported{ticket}"));
     let outcome =
         outcome.map_err(|error| anyhow!("cannot tell whether the export is whole ({error}): export again"))?;
-    let Exported { lacks, session, withheld, waiting } = serde_json::from_reader(io::BufReader::new(outcome))?;
+    let Exported { lacks, session, withheld, waiting, .. } = serde_json::from_reader(io::BufReader::new(outcome))?;
     connection.adopt(session);
     if withheld > 0 {
         eprintln!("Left out because of \"do not disclose\": {withheld}. The file is not a head count.");

@@ -6,7 +6,7 @@ use crate::fields::text;
 
 const ADULT: u32 = 18;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Age {
     Unknown,
     /// Something was written that cannot be read as an age, such as a year of birth.

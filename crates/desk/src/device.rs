@@ -11,6 +11,7 @@ use floodline_api::{
 use floodline_fleet::Role;
 use floodline_names::{Agreement, LIKELY, Name, THRESHOLD};
 use floodline_node::Handle;
+use futures_util::future::try_join_all;
 use serde_json::Value;
 use tokio::time::Instant;
 
@@ -30,6 +31,8 @@ const LIST_PAGE: u32 = 250;
 const FIRST_TRIES: [u32; 2] = [30, 250];
 /// A name of which another has only one part scores at least this much.
 const ONE_PART: f32 = 0.6;
+/// So many reads share a turn of the device, and leave room in it for other clients.
+pub const READS_AT_ONCE: usize = 32;
 const MAX_PAGES_OF_HITS: usize = 16;
 /// A search ranks its candidates by an estimate, so a name that agrees can come after others that score only this much.
 const LOOK_DOWN_TO: f32 = 0.55;
@@ -91,6 +94,8 @@ pub struct Device {
     known_marks: KnownMarks,
     pub marked_names: Arc<KnownNames>,
     pub keyless: Arc<Keyless>,
+    /// Held by a PFIF export while it reads some people and gives them their versions.
+    pub versions_turn: Arc<tokio::sync::Mutex<()>>,
     /// The member of staff whom the history of a person names for these writes.
     pub author: Option<String>,
     is_screened: bool,
@@ -108,8 +113,8 @@ macro_rules! ask {
 
 impl Device {
     pub(crate) fn new(handle: Handle) -> Self {
-        let (session, known_marks, marked_names, keyless) = Default::default();
-        Self { handle, session, known_marks, marked_names, keyless, author: None, is_screened: true }
+        let (session, known_marks, marked_names, keyless, versions_turn) = Default::default();
+        Self { handle, session, known_marks, marked_names, keyless, versions_turn, author: None, is_screened: true }
     }
 
     /// The same device, for somebody who has been shown nothing yet.
@@ -206,7 +211,16 @@ impl Device {
 
     pub async fn read(&self, record: RecordId) -> Outcome<Option<RecordView>> {
         let reading: Outcome<Reading> = ask!(self, Request::Read(record), Reading);
-        Ok(reading?.view().cloned())
+        Ok(reading?.into_view())
+    }
+
+    /// As `read` for each, in the same order. A phone reads them in turn, since each may take the place of another.
+    pub async fn read_all(&self, records: &[RecordId]) -> Outcome<Vec<Option<RecordView>>> {
+        let mut views = Vec::new();
+        for batch in records.chunks(if self.is_shelter() { READS_AT_ONCE } else { 1 }) {
+            views.extend(try_join_all(batch.iter().map(|&record| self.read(record))).await?);
+        }
+        Ok(views)
     }
 
     /// As `read`, for an entry's record, but it fails if the entry has been erased.
@@ -238,6 +252,16 @@ impl Device {
             true => Ok(self.read(summary.id).await?.unwrap_or(summary)),
             false => Ok(summary),
         }
+    }
+
+    /// As `filled_in` for each, with all their long values.
+    pub async fn all_filled_in(&self, mut summaries: Vec<RecordView>) -> Outcome<Vec<RecordView>> {
+        let partial = Vec::from_iter(summaries.iter_mut().filter(|summary| !summary.pending.is_empty()));
+        let read = self.read_all(&Vec::from_iter(partial.iter().map(|summary| summary.id))).await?;
+        for (summary, whole) in partial.into_iter().zip(read) {
+            whole.into_iter().for_each(|whole| *summary = whole);
+        }
+        Ok(summaries)
     }
 
     /// The inner error says why the record can never be sent to this device.

@@ -579,6 +579,18 @@ impl Entry {
         self.ages.suggests_a_child() || self.born.iter().any(|date| Age::born(date, earliest).suggests_a_child())
     }
 
+    /// When its date of birth next gives another age.
+    pub fn next_birthday(&self, now: i64) -> Option<i64> {
+        const DAY_S: i64 = 86_400;
+        let (born, mut days) = (self.born.as_ref()?, 0..366_i64);
+        let (today, midnight) = (Age::born(born, now), |days: i64| (now.div_euclid(DAY_S) + days) * DAY_S);
+        while days.end - days.start > 1 {
+            let middle = days.start.midpoint(days.end);
+            *if Age::born(born, midnight(middle)) == today { &mut days.start } else { &mut days.end } = middle;
+        }
+        Some(midnight(days.end))
+    }
+
     /// Whether it may have expired since the time for which it was read, if it may be as late as this.
     pub fn may_expire_by(&self, latest: i64) -> bool {
         self.expires.is_some_and(|expiry| expiry <= latest)

@@ -22,7 +22,10 @@ mod guard;
 mod host;
 mod ids;
 mod imported;
+#[cfg(test)]
+mod made_up;
 mod marked_names;
+mod marked_people;
 mod matching;
 mod mentions;
 mod news;
@@ -35,6 +38,7 @@ mod plans;
 mod presence;
 mod privacy;
 mod problem;
+mod protected_names;
 mod public_search;
 mod ration;
 mod releases;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
+use std::sync::Arc;
 
 use floodline_names::{Agreement, Lookalikes, Name, fold};
 use icu_properties::props::Script;
@@ -20,7 +21,8 @@ const MAX_PROCLITICS: usize = 2;
 
 /// Names that can be looked up whole, or looked for in a text.
 pub struct NameSet<K> {
-    names: Vec<(Box<str>, K)>,
+    /// Each name once, with all its keys.
+    names: Vec<(Arc<str>, Vec<K>)>,
     /// The rest of the fields give positions in `names`.
     alike: Lookalikes<usize>,
     /// Each name folded, and without its spaces.
@@ -34,6 +36,8 @@ pub struct NameSet<K> {
 /// A name that has been found in a text.
 pub struct Mention<K> {
     pub of: K,
+    /// As it was added.
+    pub name: Arc<str>,
     /// Where it is in the text, in bytes.
     pub at: Range<usize>,
 }
@@ -58,20 +62,37 @@ impl<K: Clone> NameSet<K> {
     }
 
     fn add_form(&mut self, name: &str, key: K) {
-        let position = self.names.len();
+        let (position, spelt_alike) = (self.names.len(), self.squeezed.entry(fold(name).replace(' ', "")).or_default());
+        if let Some(&known) = spelt_alike.iter().find(|&&known| *self.names[known].0 == *name) {
+            return self.names[known].1.push(key);
+        }
+        spelt_alike.push(position);
         self.alike.add(name, position);
-        self.squeezed.entry(fold(name).replace(' ', "")).or_default().push(position);
         let letters = String::from_iter(name.chars().filter(|&it| is_in_a_word(it)));
         if letters.chars().all(is_unspaced) && letters.chars().count() > 1 {
             self.unspaced.entry(letters).or_default().push(position);
         }
-        self.names.push((name.into(), key));
+        self.names.push((name.into(), vec![key]));
         self.with_word.clear();
     }
 
-    /// The keys of the names on which a mark would cover this one.
-    pub fn like(&mut self, name: &str) -> Vec<K> {
-        Vec::from_iter(self.alike.of(name).into_iter().map(|(&position, _)| self.names[position].1.clone()))
+    pub fn iter(&self) -> impl Iterator<Item = (&Arc<str>, &K)> {
+        self.names.iter().flat_map(|(name, keys)| keys.iter().map(move |key| (name, key)))
+    }
+
+    /// The names on which a mark would cover this one.
+    pub fn like(&mut self, name: &str) -> Vec<Mention<K>> {
+        let found = self.alike.of(name).into_iter().map(|(&position, _)| (position, 0..name.len())).collect();
+        self.with_keys(found)
+    }
+
+    fn with_keys(&self, found: Vec<(usize, Range<usize>)>) -> Vec<Mention<K>> {
+        let mut mentions = Vec::new();
+        for (position, at) in found {
+            let (name, keys) = &self.names[position];
+            mentions.extend(keys.iter().map(|key| Mention { of: key.clone(), name: name.clone(), at: at.clone() }));
+        }
+        mentions
     }
 
     /// Each run of words that is likely to be one of the names, and that leaves `spare` other words in the text.
@@ -99,7 +120,7 @@ impl<K: Clone> NameSet<K> {
                 parts[0] = rest;
             }
         }
-        Vec::from_iter(found.into_iter().map(|(position, at)| Mention { of: self.names[position].1.clone(), at }))
+        self.with_keys(found)
     }
 
     /// Most runs share no word with any name, and are never taken apart as names are.

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use floodline_api::{MAX_LINKS_ASKED, MAX_LINKS_LISTED, People, RecordId, RecordView, UpdateId, Written};
 
-use crate::device::Device;
+use crate::device::{Device, READS_AT_ONCE};
 use crate::entry::{Entry, EntryId, Link, SAME, Source, Verdict, check_in_note};
 use crate::exchange::{TwinGuest, Twins};
 use crate::fields::setting;
@@ -48,6 +48,20 @@ impl Graph {
     #[cfg(test)]
     pub fn of(entry: Entry) -> Self {
         Self { entries: [(entry.id.clone(), Some(entry))].into(), ..Self::new(0) }
+    }
+
+    /// These entries, with the links that they have written.
+    #[cfg(test)]
+    pub fn linking(entries: Vec<Entry>) -> Self {
+        let mut graph = Self::new(0);
+        entries.into_iter().for_each(|entry| graph.insert(entry));
+        for id in Vec::from_iter(graph.entries.keys().cloned()) {
+            for other in graph.own_links(&id) {
+                graph.neighbours.entry(id.clone()).or_default().insert(other.clone());
+                graph.neighbours.entry(other).or_default().insert(id.clone());
+            }
+        }
+        graph
     }
 
     pub async fn around(device: &Device, entries: Vec<Entry>, now: i64) -> Outcome<Self> {
@@ -141,6 +155,27 @@ impl Graph {
         }
     }
 
+    /// Also follows the links that shelters have rejected, and those beyond them.
+    pub async fn follow_every_link(&mut self, device: &Device) -> Outcome<()> {
+        loop {
+            let unfollowed = self.all_known().map(|entry| &entry.id).filter(|id| !self.neighbours.contains_key(id));
+            match BTreeSet::from_iter(unfollowed.cloned()) {
+                next if next.is_empty() => return Ok(()),
+                next => self.look_up(device, next).await?,
+            }
+        }
+    }
+
+    /// As `known`.
+    pub fn all_known(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values().flatten()
+    }
+
+    /// Every `known` entry that has been linked to this one by any route, whatever was said since, in the order of their ids.
+    pub fn ever_linked<'a>(&'a self, id: &'a EntryId) -> impl Iterator<Item = &'a Entry> {
+        self.reach(id, |_, other| self.known(other).is_some()).into_iter().filter_map(|id| self.known(id))
+    }
+
     /// A shelter has flagged every straggler. Another device may have lacked the entries between one and the erased entry,
     /// until they were read here.
     fn hide_stragglers(&mut self, device: &Device) {
@@ -160,22 +195,23 @@ impl Graph {
     }
 
     /// `ids` are in order, so the guests of one roster take one read.
-    async fn read(&mut self, device: &Device, ids: Vec<&EntryId>) -> Outcome<()> {
-        let mut last: Option<(RecordId, Option<RecordView>)> = None;
-        for id in ids {
-            if self.entries.contains_key(id) {
-                continue;
-            }
-            if last.as_ref().is_none_or(|(record, _)| *record != id.record) {
-                let (view, twins) = Twins::read_with_twins(device, id.record).await?.unzip();
-                self.note_twins(twins.unwrap_or_default().guests);
-                self.rosters.extend(id.guest.is_some().then_some(id.record));
-                last = Some((id.record, view));
-            }
-            let view = last.as_ref().and_then(|(_, view)| view.as_ref());
-            match view.and_then(|view| Entry::even_if_expired(id.clone(), view, self.now)) {
-                Some(entry) => self.insert(entry),
-                None => _ = self.entries.insert(id.clone(), None),
+    async fn read(&mut self, device: &Device, mut ids: Vec<&EntryId>) -> Outcome<()> {
+        ids.retain(|id| !self.entries.contains_key(id));
+        for batch in Vec::from_iter(ids.chunk_by(|one, other| one.record == other.record)).chunks(READS_AT_ONCE) {
+            let views = device.read_all(&Vec::from_iter(batch.iter().map(|ids| ids[0].record))).await?;
+            for (ids, mut view) in batch.iter().zip(views) {
+                if let Some(read) = view.take() {
+                    let (read, twins) = Twins::allow_for(device, read).await?;
+                    self.note_twins(twins.guests);
+                    view = Some(read);
+                }
+                self.rosters.extend(ids[0].guest.is_some().then_some(ids[0].record));
+                for &id in *ids {
+                    match view.as_ref().and_then(|view| Entry::even_if_expired(id.clone(), view, self.now)) {
+                        Some(entry) => self.insert(entry),
+                        None => _ = self.entries.insert(id.clone(), None),
+                    }
+                }
             }
         }
         Ok(())

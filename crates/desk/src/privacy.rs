@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
 use floodline_names::fold;
 use serde::{Deserialize, Serialize};
@@ -15,13 +14,13 @@ use serde::{Deserialize, Serialize};
 use crate::device::Device;
 use crate::entry::{Entry, EntryId};
 use crate::exchange::Twins;
-use crate::marked_names::MarkedNames;
-use crate::mentions::NameSet;
-use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
+use crate::marked_people::{MarkedPerson, Separations, card_covers};
+use crate::people::Graph;
 use crate::problem::{Outcome, Problem};
+use crate::protected_names::{Matches, ProtectedNames};
 use crate::screened::Texts;
 use crate::seen::FUTURE_S;
-use crate::tray::{self, Request};
+use crate::tray;
 use crate::unread::Wait;
 
 /// A run of words inside an entry's name is somebody else's only if it leaves this many, so that a namesake with a second
@@ -31,11 +30,7 @@ const WORDS_OF_A_NAME: usize = 2;
 /// Decides who is withheld. Keep one for the length of an export: it notices marks and entries that arrive meanwhile.
 #[derive(Default)]
 pub struct Screen {
-    marked: Arc<MarkedNames>,
-    /// The names of each listed guest's twins, and of the entries that are linked to one, as a list and for looking up.
-    twins: (BTreeSet<(String, EntryId)>, NameSet<EntryId>),
-    /// The tray's cards that ask for a mark, and their positions in that list by name.
-    asked: (Vec<Request>, NameSet<usize>),
+    pub names: ProtectedNames,
     /// It goes by the marks that the device has, even if it may lack others.
     is_lenient: bool,
     may_lack_marks: bool,
@@ -66,11 +61,18 @@ impl Screen {
         Self { passes_on, ..self }
     }
 
+    /// From now on `names.take_consulted` gives what each look-up has found.
+    pub fn noting_what_it_consults(mut self) -> Self {
+        self.names.take_consulted();
+        self
+    }
+
     pub fn is_waiting(&self, id: &EntryId) -> bool {
         self.waiting.contains(id)
     }
 
-    async fn refresh(&mut self, device: &Device) -> Outcome<()> {
+    /// Reads the marks again.
+    pub async fn refresh(&mut self, device: &Device) -> Outcome<()> {
         // A card's mark is written before the card leaves the tray, so reading in this order misses neither.
         let asked = device.rows(|rows| Ok(tray::requests(rows))).await?;
         let (source, doubt) = device.known_marks().await?;
@@ -78,14 +80,7 @@ impl Screen {
         if let Some(doubt) = doubt.filter(|_| !self.is_lenient) {
             return Err(Problem::may_lack_marks(doubt));
         }
-        if !self.marked.are_from(&source) {
-            (self.marked, self.twins) = (device.names_in(source), Default::default());
-        }
-        if asked != self.asked.0 {
-            let mut names = NameSet::default();
-            asked.iter().enumerate().for_each(|(position, request)| names.add(&request.name, position));
-            self.asked = (asked, names);
-        }
+        self.names.update(device, source, asked);
         self.add_twins(device).await.or_else(|problem| {
             self.may_lack_marks = true;
             if self.is_lenient { Ok(()) } else { Err(problem) }
@@ -94,7 +89,7 @@ impl Screen {
 
     /// The device's lists follow the links in records. No record links twin guests, and either may have been renamed.
     async fn add_twins(&mut self, device: &Device) -> Outcome<()> {
-        let guests = || self.marked.listed.iter().filter(|id| id.guest.is_some() && !id.is_a_key());
+        let guests = || self.names.listed().iter().filter(|id| id.guest.is_some() && !id.is_a_key());
         let all = Twins::of_guests_on(&device.unscreened(), guests().map(|guest| guest.record).collect()).await?;
         let twins = BTreeSet::from_iter(guests().filter_map(|guest| all.get(guest)).flat_map(|it| it.copies.clone()));
         let mut graph = Graph::new(device.now());
@@ -103,22 +98,29 @@ impl Screen {
             return Err(Problem::may_lack_marks(floodline_api::Doubt::NoAnswer));
         }
         for entry in graph.circles(&twins).into_iter().flatten().filter_map(|id| graph.known(id)) {
-            for name in entry.names.iter().filter(|_| !self.marked.listed.contains(&entry.id)) {
-                if self.twins.0.insert((name.clone(), entry.id.clone())) {
-                    self.twins.1.add(name, entry.id.clone());
-                }
-            }
+            entry.names.iter().for_each(|name| self.names.add_twin(name, &entry.id));
         }
         Ok(())
     }
 
     /// The entries that have had a name which covers this one, and that are listed or are a listed guest's twins.
-    fn bearers(&mut self, name: &str) -> Vec<EntryId> {
-        [self.marked.names().like(name), self.twins.1.like(name)].concat()
+    pub fn bearers(&mut self, name: &str) -> Vec<EntryId> {
+        self.names.like(name).entries.into_iter().map(|bearer| bearer.of).collect()
     }
 
     /// Those of these entries, which are in the graph, that may go on paper or into a file.
     pub async fn let_out(
+        &mut self,
+        device: &Device,
+        graph: &mut Graph,
+        ids: Vec<EntryId>,
+    ) -> Outcome<BTreeSet<EntryId>> {
+        self.refresh(device).await?;
+        self.let_out_as_read(device, graph, ids).await
+    }
+
+    /// The same without reading the marks again. They must have been read since the entries were.
+    pub async fn let_out_as_read(
         &mut self,
         device: &Device,
         graph: &mut Graph,
@@ -138,7 +140,7 @@ impl Screen {
     /// Those of these entries that a mark covers, and those of anybody who has a protected name in a text of any of their
     /// entries, as in "Tent 12, with Ana Ruiz".
     async fn kept_back(&mut self, device: &Device, graph: &mut Graph, ids: &[EntryId]) -> Outcome<BTreeSet<EntryId>> {
-        let mut kept_back = self.withheld(device, graph, ids.to_vec()).await?;
+        let mut kept_back = self.covered(device, graph, ids).await?;
         let entries = graph.circles(ids).into_iter().flatten().filter_map(|id| graph.get(id));
         let (texts, mut naming) = (BTreeSet::from_iter(entries.flat_map(Entry::texts)), BTreeSet::new());
         for text in texts {
@@ -156,15 +158,6 @@ impl Screen {
     /// How many entries `public` has left out because of a mark.
     pub fn withheld_count(&self) -> u64 {
         self.withheld_count
-    }
-
-    /// The entries that are or were marked, or linked to a mark, and that have had a name like this entry's.
-    pub fn marks_like(&mut self, entry: &Entry) -> BTreeSet<EntryId> {
-        let mut bearers = BTreeSet::new();
-        for name in &entry.names {
-            bearers.extend(self.bearers(name));
-        }
-        bearers
     }
 
     /// Takes out of an entry's relatives each who could be a marked person, since the entry would tell where they are.
@@ -195,8 +188,7 @@ impl Screen {
 
     /// The entries that are or were marked, or linked to a mark, and whose names are in this text.
     pub fn marks_in(&mut self, text: &str) -> BTreeSet<EntryId> {
-        let mentions = self.marked.names().mentions(text, 0).into_iter().chain(self.twins.1.mentions(text, 0));
-        mentions.map(|mention| mention.of).collect()
+        self.names.mentioned_in(text, 0).entries.into_iter().map(|mention| mention.of).collect()
     }
 
     /// Where a text has the name of a protected person, with `spare` other words beside it. The coordinator has named the
@@ -208,14 +200,14 @@ impl Screen {
         text: &str,
         spare: usize,
     ) -> Outcome<Vec<Range<usize>>> {
-        let mut found = Vec::from_iter(self.asked.1.mentions(text, spare).into_iter().map(|mention| mention.at));
-        let mut mentions = self.marked.names().mentions(text, spare);
-        mentions.extend(self.twins.1.mentions(text, spare));
+        let Matches { entries: mut mentions, cards } = self.names.mentioned_in(text, spare);
+        let mut found = Vec::from_iter(cards.into_iter().map(|mention| mention.at));
         if !mentions.is_empty() {
             let looked_up = graph.look_up(device, mentions.iter().map(|mention| mention.of.clone()).collect()).await;
             let is_unknown = looked_up.is_err() || graph.cut_short;
             looked_up.or_else(|problem| if self.is_lenient { Ok(()) } else { Err(problem) })?;
-            mentions.retain(|mention| is_unknown || self.has_a_mark(graph, &[mention.of.clone()].into()));
+            let marked = in_a_circle_with(graph, mentions.iter().map(|it| &it.of), |id| self.is_marked(graph, id));
+            mentions.retain(|mention| is_unknown || marked.contains(&mention.of));
             found.extend(mentions.into_iter().map(|mention| mention.at));
         }
         found.retain(|at| device.handle.fleet().camps.iter().all(|camp| fold(camp) != fold(&text[at.clone()])));
@@ -231,34 +223,41 @@ impl Screen {
     ) -> Outcome<BTreeSet<EntryId>> {
         // The marks are read after the entries, so they are at least as new.
         self.refresh(device).await?;
-        let mut alike = BTreeMap::<EntryId, BTreeSet<EntryId>>::new();
-        for entry in graph.circles(&ids).into_iter().flatten().filter_map(|id| graph.known(id)) {
-            alike.entry(entry.id.clone()).or_insert_with(|| self.marks_like(entry));
+        self.covered(device, graph, &ids).await
+    }
+
+    /// As `withheld`, by the marks as they were last read. Each name is looked up once, however many entries have it.
+    async fn covered(&mut self, device: &Device, graph: &mut Graph, ids: &[EntryId]) -> Outcome<BTreeSet<EntryId>> {
+        let entries = graph.circles(ids).into_iter().flatten().filter_map(|id| graph.known(id));
+        let names = BTreeSet::from_iter(entries.flat_map(|entry| &entry.names));
+        let (mut bearers, mut cards, mut beside_a_marked_name) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
+        for name in names {
+            let alike = self.names.like(name);
+            bearers.insert(name.clone(), Vec::from_iter(alike.entries.into_iter().map(|bearer| bearer.of)));
+            cards.insert(name.clone(), alike.cards);
         }
-        graph.look_up(device, alike.values().flatten().cloned().collect()).await?;
-        // These have a name that a card in the tray asks to withhold, or a marked name beside their own.
-        let mut named = BTreeSet::new();
-        for id in alike.keys() {
-            for name in graph.known(id).map(|entry| entry.names.clone()).unwrap_or_default() {
-                let cards = self.asked.1.like(&name);
-                let is_asked_for = |entry| cards.iter().any(|&card| card_covers(&self.asked.0[card].sex, entry));
-                if graph.known(id).is_some_and(is_asked_for)
-                    || !self.protected_in(device, graph, &name, WORDS_OF_A_NAME).await?.is_empty()
-                {
-                    named.insert(id.clone());
-                }
+        graph.look_up(device, bearers.values().flatten().cloned().collect()).await?;
+        for name in bearers.keys() {
+            if !self.protected_in(device, graph, name, WORDS_OF_A_NAME).await?.is_empty() {
+                beside_a_marked_name.insert(name);
             }
         }
         if graph.cut_short {
             return Err(Problem::may_lack_marks(floodline_api::Doubt::NoAnswer));
         }
-        let is_covered = |id: &EntryId| {
-            let mut alike = alike.get(id).into_iter().flatten();
-            named.contains(id)
-                || self.is_marked(graph, id)
-                || alike.any(|other| self.shares_protection(graph, id, other))
+        let (graph, verdicts) = (&*graph, Separations::new(graph));
+        let marked_as = |bearers| MarkedPerson::all_among(graph, bearers, |id| self.is_marked(graph, id));
+        let namesakes = BTreeMap::from_iter(bearers.iter().map(|(name, bearers)| (name, marked_as(bearers))));
+        let is_covered_as = |entry, name: &String| {
+            beside_a_marked_name.contains(name)
+                || cards.get(name).into_iter().flatten().any(|card| card_covers(&card.of, entry))
+                || namesakes.get(name).into_iter().flatten().any(|marked| marked.could_be(entry, &verdicts))
         };
-        Ok(in_a_circle_with(graph, &ids, is_covered))
+        let is_covered = |id: &EntryId| {
+            self.is_marked(graph, id)
+                || graph.known(id).is_some_and(|entry| entry.names.iter().any(|name| is_covered_as(entry, name)))
+        };
+        Ok(in_a_circle_with(graph, ids, is_covered))
     }
 
     /// Whether any of these entries is marked, or may be of a person who is.
@@ -273,33 +272,10 @@ impl Screen {
         let is_unknown = |entry: &Entry| {
             entry.is_erased && entry.is_stripped && !erased().any(|it| !it.is_stripped && it.names.is_empty())
         };
-        self.marked.held_back.contains(id)
+        self.names.is_held_back(id)
             || graph.known(id).is_some_and(Entry::is_withheld)
-            || (self.marked.listed.contains(id) && graph.known(id).is_none_or(is_unknown))
+            || (self.names.listed().contains(id) && graph.known(id).is_none_or(is_unknown))
     }
-
-    /// Whether `other`, which has or had a name like this entry's, is of a marked person who could be this one.
-    fn shares_protection(&self, graph: &Graph, id: &EntryId, other: &EntryId) -> bool {
-        let theirs = graph.circle(other);
-        let marked: Vec<_> = theirs.iter().filter(|id| self.is_marked(graph, id)).collect();
-        // Any of the person's entries may have the right age and sex, whichever of them has the name.
-        let could_be = theirs.iter().any(|other| match (graph.known(id), graph.known(other)) {
-            (Some(entry), Some(card)) if card.is_from_a_visitor && card.has_trusted_traits => {
-                card_covers(&card.sex, entry)
-            }
-            (Some(entry), Some(other)) if entry.has_trusted_traits && other.has_trusted_traits => {
-                entry.could_be(other.ages, &other.sex, YEARS_OUT_FOR_A_STRANGER)
-            }
-            _ => true,
-        });
-        could_be && marked.into_iter().any(|marked| !is_ruled_out(graph, id, other) && !is_ruled_out(graph, id, marked))
-    }
-}
-
-/// Whether a visitor's card that gives this sex covers an entry with a like name. The rule is the same while the card waits
-/// and once it is a record. Age frees nobody, since staff have often guessed an age that the visitor knows.
-fn card_covers(sex: &str, entry: &Entry) -> bool {
-    !entry.has_trusted_traits || !matches!((&*entry.sex, sex), ("f", "m") | ("m", "f"))
 }
 
 /// Those of these entries whose circles have any entry that passes the test, which is made once for each.
@@ -365,16 +341,10 @@ pub async fn cautions(device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> 
 /// ask for a mark. It fails if this device may lack a mark.
 pub async fn revealing(device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> Outcome<BTreeSet<EntryId>> {
     graph.look_up(device, ids.iter().cloned().collect()).await?;
-    let mut revealing = Screen::default().kept_back(device, graph, &ids).await?;
+    let mut revealing = Screen::open(device).await?.kept_back(device, graph, &ids).await?;
     let reveals = |entry: &Entry| entry.wait > Wait::Nothing && !entry.expired;
     revealing.extend(in_a_circle_with(graph, &ids, |id| graph.get(id).is_some_and(reveals)));
     Ok(revealing)
-}
-
-/// "Not them" frees only the person of whom a shelter said it.
-pub fn is_ruled_out(graph: &Graph, one: &EntryId, other: &EntryId) -> bool {
-    let theirs = graph.certainly(other);
-    graph.certainly(one).into_iter().any(|ours| theirs.iter().any(|theirs| graph.are_ruled_apart(ours, theirs)))
 }
 
 #[cfg(test)]
@@ -392,7 +362,7 @@ mod tests {
         let entry = Entry::new(view.id.into(), &view, 0).unwrap();
         let listed = vec![MarkedEntry { entry: entry.id.clone(), names: ["Ana Ruiz".into()].into() }];
         let graph = Graph::of(entry.clone());
-        let screen = |lists| Screen { marked: Arc::new(MarkedNames::new(lists)), ..Screen::default() };
+        let screen = |lists| Screen { names: ProtectedNames::of(lists), ..Screen::default() };
         let lifted = screen(MarkLists { entries: listed.clone().into(), ..MarkLists::default() });
         let mut held_back = screen(MarkLists { held_back: listed, ..MarkLists::default() });
         assert!(held_back.is_marked(&graph, &entry.id) && !lifted.is_marked(&graph, &entry.id));

@@ -9,9 +9,10 @@ use floodline_names::{Agreement, compare};
 use crate::age::Age;
 use crate::device::{Device, Extent, Purpose, worth_offering};
 use crate::entry::Entry;
+use crate::marked_people::Separations;
 use crate::news::Person;
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
-use crate::privacy::{Screen, is_ruled_out, may_have_expired};
+use crate::privacy::{Screen, may_have_expired};
 use crate::problem::Outcome;
 use crate::screened::{Screened, Texts};
 use crate::seen::Seen;
@@ -266,11 +267,12 @@ impl Around {
         extent: Extent,
     ) -> Outcome<Self> {
         let (own, mut ids, mut is_complete, mut is_all_read) = (&person.principal().id, Vec::new(), true, true);
+        let traits = crate::marked_people::one_of_each_kind(&person.entries);
         for name in person.entries.iter().flat_map(|entry| &entry.names).collect::<BTreeSet<_>>() {
             let sought = (name.as_str(), worth_offering(name));
             let found = Namesakes::find(device, namesakes, sought, extent, Purpose::Screening, graph.now()).await?;
             let could_be_them = |other: &&Entry| {
-                person.entries.iter().any(|entry| entry.could_be(other.ages, &other.sex, YEARS_OUT_FOR_A_STRANGER))
+                traits.iter().any(|entry| entry.could_be(other.ages, &other.sex, YEARS_OUT_FOR_A_STRANGER))
             };
             let alike = Vec::from_iter(found.entries.iter().filter(could_be_them));
             ids.extend(alike.iter().map(|entry| entry.id.clone()));
@@ -281,7 +283,8 @@ impl Around {
 
         let linked = graph.possibly(own);
         is_complete &= !graph.cut_short && linked.iter().all(|id| graph.get(id).is_some());
-        let others = ids.iter().filter(|id| !linked.contains(id) && !is_ruled_out(graph, own, id));
+        let verdicts = Separations::new(graph);
+        let others = ids.iter().filter(|id| !linked.contains(id) && !verdicts.rule_out(own, id));
         let others = graph.circles(others).into_iter().flatten();
         let has_lost_age = linked.iter().filter_map(|id| graph.get(id)).any(|entry| entry.has_lost_age);
         let all: Vec<_> = others.chain(linked).filter_map(|id| graph.get(id)).collect();

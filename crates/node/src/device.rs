@@ -44,6 +44,7 @@ pub struct Device {
     pub errands: mpsc::Receiver<Errand>,
     pub events: broadcast::Sender<Event>,
     pub changes: broadcast::Sender<Changes>,
+    pub touches: floodline_replica::Touches,
     pub last_heard: LastHeard,
     /// Reads that one replica did not answer, for the next.
     pub carried_over: Vec<Errand>,
@@ -241,6 +242,7 @@ impl Device {
     fn open_replica(&mut self, disk: Box<dyn Disk>, is_read_only: bool) -> Result<Replica, DiskError> {
         let mementos = self.mementos.as_ref().map(|it| it.read()).unwrap_or_default();
         let (options, now) = (Options { is_read_only, mementos, ..self.options.clone() }, self.surroundings.now());
+        let disk = self.touches.watch(disk);
         let mut replica = Replica::open(self.folder.enrolment.clone(), disk, options, crate::random(), now)?;
         self.last_heard.open(&DeskRows(replica.disk()));
         Ok(replica)
@@ -481,6 +483,7 @@ impl Device {
         self.mementos.iter().for_each(|mementos| mementos.save(&actions));
         clients.work.drain(..).for_each(|tell| tell(Ok(())));
         for action in actions {
+            self.touches.note(&action);
             self.last_heard.note(&action, crate::wall_clock());
             match action {
                 Action::Respond { ticket, response } => {

@@ -21,6 +21,8 @@ use crate::{DeskBackup, DeskRows, Folder, FolderError};
 const DESTROYED: &str = "destroyed.key";
 /// The desk's record of when each person last changed in the PFIF feed.
 pub const PFIF_DATES: &str = "pfif-dates";
+/// The changes to that record since it was last written whole.
+pub const PFIF_RECENT: &str = "pfif-recent";
 const RULINGS: &str = "rulings at the end of an operation";
 const KIND: &str = "end of operation";
 
@@ -189,7 +191,7 @@ impl Folder {
             return Ok(false);
         }
         stamped::overwrite(&destroyed).map_err(FileError::at(&destroyed))?;
-        for name in [KEY, SPARE_KEY, FLEET, PFIF_DATES] {
+        for name in [KEY, SPARE_KEY, FLEET, PFIF_DATES, PFIF_RECENT] {
             shred(&folder.join(name).with_extension("draft"))?;
             shred(&folder.join(name))?;
         }

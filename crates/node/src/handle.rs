@@ -6,7 +6,7 @@ use std::time::Duration;
 use floodline_api::{Reply, Request, Response, Session, Stage, TimeEstimate, UpdateId};
 use floodline_disk::DiskError;
 use floodline_fleet::{Claims, Enrolment, Fleet};
-use floodline_replica::{Replica, SearchAhead};
+use floodline_replica::{Enrolled, Replica, SearchAhead, Touched, Touches};
 use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
 
 use crate::admission::{Admission, Overloaded};
@@ -58,6 +58,7 @@ pub struct Handle {
     pub(crate) errands: mpsc::Sender<Errand>,
     pub(crate) events: broadcast::Sender<Event>,
     pub(crate) changes: broadcast::Sender<crate::Changes>,
+    pub(crate) touches: Touches,
     pub(crate) bell: Bell,
     pub(crate) time: SharedTime,
     pub(crate) enrolment: Arc<Enrolment>,
@@ -146,6 +147,16 @@ impl Handle {
     /// A follower that is told that it has lagged must read the records again.
     pub fn follow_changes(&self) -> broadcast::Receiver<crate::Changes> {
         self.changes.subscribe()
+    }
+
+    /// As [`Touches::take`]. Only one part of a process can follow these.
+    pub fn take_touched(&self) -> Option<Touched> {
+        self.touches.take()
+    }
+
+    /// The devices whose certificates the replica has.
+    pub async fn enrolled(&self) -> Result<Vec<Enrolled>, Unavailable> {
+        self.with_replica(|replica| replica.devices()).await
     }
 
     /// Reads and changes the rows that the desk keeps on this device, atomically, and returns once that is synced.

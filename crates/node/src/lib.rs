@@ -48,11 +48,11 @@ pub use changes::{Change, Changes};
 pub use config::{Config, ThinLink};
 pub use desk_backup::DeskBackup;
 pub use desk_rows::DeskRows;
-pub use ending::{Ending, Extent, KeyKept, PFIF_DATES};
+pub use ending::{Ending, Extent, KeyKept, PFIF_DATES, PFIF_RECENT};
 pub use field::Caller;
 pub use floodline_replica::{
     Annulment, Archived, Bookmark, BoxId, Consignment, Enrolled, Freight, Loaded, MAX_BULK_TEXTS, Readers, Ruled,
-    Source, Undone, Unloaded, WIRE_VERSION, Wire, confirm_as_fleet, unload_in_rounds,
+    Source, Touched, Undone, Unloaded, WIRE_VERSION, Wire, confirm_as_fleet, unload_in_rounds,
 };
 pub use floodline_store::{FORMAT as STORE_FORMAT, Syncing};
 pub use floodline_vault::{Credential, FolderKey, Holder, Tag, Vault, typed};

@@ -156,7 +156,7 @@ impl Setup {
         }
 
         let cores = cores_for(enrolment.certificate.claims.role);
-        let sockets = Sockets::start(cores).map_err(StartError::Thread)?;
+        let sockets = Threads::start("sockets", cores).map_err(StartError::Thread)?;
         let _context = sockets.runtime().enter();
         let (errands, errands_to_run) = mpsc::channel(MAX_ERRANDS);
         let (events, bell) = (broadcast::Sender::new(MAX_EVENTS), Bell::default());
@@ -174,6 +174,7 @@ impl Setup {
             keyring: folder.keyring().clone(),
             access,
             time: Default::default(),
+            touches: Default::default(),
             last_heard: LastHeard::new(&enrolment.certificate.claims),
             reachability: Default::default(),
             runtime: sockets.runtime().handle().clone(),
@@ -203,8 +204,13 @@ impl Setup {
                 }
             });
         }
+        let mut page_threads = None;
         if self.serves_http {
-            let pages = self.pages.map(|pages| pages(handle.clone())).unwrap_or_default();
+            let mut pages = Router::new();
+            if let Some(make) = self.pages {
+                let threads = page_threads.insert(Threads::start("pages", cores).map_err(StartError::Thread)?);
+                pages = http::on_own_threads(threads.runtime().handle(), || make(handle.clone()));
+            }
             addresses.api = Some(http::serve(config, listener, handle.clone(), [pages, self.locked_pages])?);
         }
         folder.keep_key_twice();
@@ -229,6 +235,7 @@ impl Setup {
             errands: errands_to_run,
             events,
             changes: handle.changes.clone(),
+            touches: handle.touches.clone(),
             last_heard: handle.last_heard.clone(),
             carried_over: Vec::new(),
             unrepaired,
@@ -238,7 +245,13 @@ impl Setup {
             is_stopping: false,
         };
         let thread = std::thread::Builder::new().name("replica".into()).spawn(move || device.run(store));
-        Ok(Node { handle, addresses, thread: Some(thread.map_err(StartError::Thread)?), sockets })
+        Ok(Node {
+            handle,
+            addresses,
+            thread: Some(thread.map_err(StartError::Thread)?),
+            sockets,
+            _page_threads: page_threads,
+        })
     }
 }
 
@@ -248,13 +261,13 @@ fn cores_for(role: Role) -> usize {
     if role == Role::Shelter { available.min(MAX_CORES) } else { 1 }
 }
 
-/// The threads that wait on sockets and make pages. Unlike a bare runtime, it may be dropped inside another.
-struct Sockets(Option<Runtime>);
+/// A runtime that, unlike a bare one, may be dropped inside another.
+struct Threads(Option<Runtime>);
 
-impl Sockets {
-    fn start(cores: usize) -> io::Result<Self> {
+impl Threads {
+    fn start(name: &str, cores: usize) -> io::Result<Self> {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        builder.worker_threads(cores).max_blocking_threads(3 + cores).thread_name("sockets").enable_all();
+        builder.worker_threads(cores).max_blocking_threads(3 + cores).thread_name(name).enable_all();
         builder.build().map(|runtime| Self(Some(runtime)))
     }
 
@@ -263,7 +276,7 @@ impl Sockets {
     }
 }
 
-impl Drop for Sockets {
+impl Drop for Threads {
     fn drop(&mut self) {
         if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();
@@ -276,7 +289,8 @@ pub struct Node {
     handle: Handle,
     addresses: Addresses,
     thread: Option<JoinHandle<()>>,
-    sockets: Sockets,
+    sockets: Threads,
+    _page_threads: Option<Threads>,
 }
 
 impl Node {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use floodline_api::{DeviceId, EntryId, IMPORT_KEY, Kind, RecordId, RecordView};
 use floodline_node::{Change, Changes};
 use serde::{Deserialize, Serialize};
-use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::broadcast::error::{RecvError, TryRecvError};
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
@@ -178,6 +178,13 @@ pub async fn collect(device: Device, inbox: Arc<Inbox>) {
                 continue;
             }
         };
+        // All that has come during the last look takes one more.
+        loop {
+            match feed.try_recv() {
+                Err(TryRecvError::Empty | TryRecvError::Closed) => break,
+                received => _ = collector.take(received.as_ref().ok()),
+            }
+        }
         if let Err(problem) = collector.look(is_routine).await {
             tracing::debug!(status = %problem.status, "the desk will look for messages again");
         }
@@ -276,8 +283,11 @@ impl Collector {
         }
         while !self.changed.is_empty() {
             let batch = BTreeSet::from_iter(self.changed.iter().take(ENTRIES_A_STEP).cloned());
-            self.inbox.review(device, &mut Graph::new(device.now()), batch.clone()).await?;
-            batch.iter().for_each(|entry| _ = self.changed.remove(entry));
+            let mut graph = Graph::new(device.now());
+            self.inbox.review(device, &mut graph, batch.clone()).await?;
+            // The rest of their people's entries have been reviewed with them.
+            let reviewed = graph.people(&batch).into_iter().flat_map(|person| person.entries).map(|entry| entry.id);
+            reviewed.chain(batch).for_each(|entry| _ = self.changed.remove(&entry));
         }
         Ok(())
     }

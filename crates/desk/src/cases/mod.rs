@@ -21,11 +21,8 @@ pub struct Case(pub Vec<(Entry, RecordView)>);
 
 impl Case {
     pub async fn read(device: &Device, person: &Person) -> Outcome<Self> {
-        let mut entries = Vec::new();
-        for entry in &person.entries {
-            entries.extend(device.read(entry.id.record).await?.map(|view| (entry.clone(), view)));
-        }
-        Ok(Self(entries))
+        let views = device.read_all(&Vec::from_iter(person.entries.iter().map(|entry| entry.id.record))).await?;
+        Ok(Self(person.entries.iter().zip(views).filter_map(|(entry, view)| Some((entry.clone(), view?))).collect()))
     }
 }
 

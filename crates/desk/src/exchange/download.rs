@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use super::entry_dates::Run;
+use super::feed::Run;
 use super::{ROWS_AHEAD, Subject, pfif_out, sheets};
 use crate::device::{Device, Gaps};
 use crate::problem::{Outcome, Problem};
@@ -31,6 +31,9 @@ pub struct Exported {
     /// How many more were left out because nobody has cleared some imported text about them.
     #[serde(default)]
     pub waiting: u64,
+    /// How many reports and sightings a PFIF export has worked through. For the feed, that is what the request has cost.
+    #[serde(default)]
+    pub built: u64,
     pub session: Option<Session>,
 }
 
@@ -55,6 +58,19 @@ pub(super) enum Lack {
     Details,
 }
 
+/// Why somebody, or a part of them, is not in a file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Omission {
+    Withheld,
+    /// Nobody has cleared some imported text about them.
+    Waiting,
+    Lack(Lack),
+}
+
+impl Omission {
+    pub const ALL: [Self; 4] = [Self::Withheld, Self::Waiting, Self::Lack(Lack::People), Self::Lack(Lack::Details)];
+}
+
 pub(super) struct Download {
     pieces: mpsc::Sender<Outcome<String>>,
     /// Held back until there is more, so that a device which cannot answer refuses, and sends no file at all.
@@ -63,11 +79,20 @@ pub(super) struct Download {
     lacks: Vec<String>,
     withheld: u64,
     pub waiting: u64,
+    pub built: u64,
 }
 
 impl Download {
     fn new(pieces: mpsc::Sender<Outcome<String>>) -> Self {
-        Self { pieces, beginning: String::new(), lacking: BTreeMap::new(), lacks: Vec::new(), withheld: 0, waiting: 0 }
+        Self {
+            pieces,
+            beginning: String::new(),
+            lacking: BTreeMap::new(),
+            lacks: Vec::new(),
+            withheld: 0,
+            waiting: 0,
+            built: 0,
+        }
     }
 
     /// The text is the same in every file of its kind.
@@ -89,6 +114,14 @@ impl Download {
         *count += 1;
         if named.len() < MAX_NAMED {
             named.insert(record);
+        }
+    }
+
+    pub fn omit(&mut self, record: RecordId, omission: Omission) {
+        match omission {
+            Omission::Withheld => self.withheld += 1,
+            Omission::Waiting => self.waiting += 1,
+            Omission::Lack(lack) => self.lacks(lack, record),
         }
     }
 
@@ -145,6 +178,7 @@ pub(crate) async fn export(
             Exported {
                 lacks: download.lacks,
                 waiting: download.waiting,
+                built: download.built,
                 withheld: download.withheld,
                 session: device.session().clone(),
             },

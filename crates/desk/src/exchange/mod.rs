@@ -5,7 +5,7 @@
 
 mod digests;
 mod download;
-mod entry_dates;
+mod feed;
 mod pfif;
 mod pfif_in;
 mod pfif_out;
@@ -28,7 +28,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 
 pub use self::download::Exported;
 pub(crate) use self::download::{Exports, export};
-pub(crate) use self::entry_dates::EntryDates;
+pub(crate) use self::feed::EntryDates;
 pub(crate) use self::sheets::held::settle as settle_held_rows;
 pub(crate) use self::sheets::{IMPORTED, Keyless, Options, TwinGuest, Twins};
 pub use self::sheets::{Layout, UnclearCell, status_called};

@@ -1,11 +1,15 @@
 //! A person's latest news. Every page, alert and export takes it from `Person`, so that none can disagree with another.
 
 mod account;
+mod components;
+mod duplicates;
 mod guests;
 mod order;
+mod shown;
 mod timing;
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 pub use self::account::{
     BEFORE_REUNION, ShownAccount, Side, account_writers, date_of, has_a_place_apart, has_rival_statuses,
@@ -26,6 +30,7 @@ pub struct Person {
     pub entries: Vec<Entry>,
     /// How many of them no other is known to be later than.
     latest: usize,
+    duplicates: BTreeSet<EntryId>,
     /// One of the entries is linked to another that a verdict keeps apart from this person.
     pub is_contested: bool,
 }
@@ -44,7 +49,8 @@ impl Person {
     /// Decides the latest news. An entry is later than whatever it answers, whatever the clocks say. Clocks decide
     /// only the rest, and only where they can be trusted to. If that leaves several, they are all the latest.
     pub fn new(entries: Vec<Entry>, now: i64) -> Self {
-        let latest = order::latest(&entries, now);
+        let duplicates = duplicates::among(&entries);
+        let latest = order::latest(&entries, &duplicates, now);
         let mut entries: Vec<_> = entries.into_iter().enumerate().collect();
         entries.sort_by_key(|(at, entry)| {
             let is_latest = latest.contains(at);
@@ -58,13 +64,16 @@ impl Person {
             )
         });
         let entries = entries.into_iter().map(|(_, entry)| entry).collect();
-        Self { entries, latest: latest.len(), is_contested: false }
+        Self { entries, latest: latest.len(), duplicates, is_contested: false }
     }
 
     /// The same person with only some of their entries, and with all that are the latest news.
     pub fn with_only(&self, is_wanted: impl Fn(&Entry) -> bool) -> Self {
         let others = self.entries[self.latest..].iter().filter(|entry| is_wanted(entry));
-        Self { entries: self.latest().iter().chain(others).cloned().collect(), ..*self }
+        let entries = Vec::from_iter(self.latest().iter().chain(others).cloned());
+        let is_unchanged = entries.len() == self.entries.len();
+        let duplicates = if is_unchanged { self.duplicates.clone() } else { duplicates::among(&entries) };
+        Self { entries, duplicates, ..*self }
     }
 
     /// Nothing if no entry has a status.
@@ -104,7 +113,7 @@ impl Person {
 
     /// Whether this is a second import of another of the person's entries.
     pub fn is_duplicate(&self, entry: &Entry) -> bool {
-        self.entries.iter().any(|other| other.supersedes(entry))
+        self.duplicates.contains(&entry.id)
     }
 
     /// Whether any of the latest news says so.

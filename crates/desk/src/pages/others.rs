@@ -47,9 +47,10 @@ impl Others {
     /// `graph` is the one around `entry`, and `person` is the entry's.
     pub async fn find(device: &Device, entry: &Entry, person: Person, graph: &Graph, now: i64) -> Outcome<Self> {
         let mut linked: Vec<_> = graph.possibly(&entry.id).into_iter().chain(graph.neighbours(&entry.id)).collect();
-        linked.retain(|id| !entry.links.contains_key(id));
+        let mut placed: BTreeSet<_> = person.entries.iter().map(|entry| entry.id.clone()).collect();
+        linked.retain(|id| !entry.links.contains_key(id) && !placed.contains(id));
         let mut candidates: Vec<_> = linked.into_iter().filter_map(|id| graph.shown(id).cloned()).collect();
-        for id in entry.links.keys().filter(|id| !id.is_a_key()) {
+        for id in entry.links.keys().filter(|id| !id.is_a_key() && !placed.contains(id)) {
             candidates.extend(Entry::read(device, id, now).await?);
         }
         let (mut alike, mut probabilities) = (Vec::new(), BTreeMap::new());
@@ -67,7 +68,6 @@ impl Others {
         candidates.extend(alike);
 
         let candidates = crate::people::without_hidden_notes(device, candidates).await?;
-        let mut placed: BTreeSet<_> = person.entries.iter().map(|entry| entry.id.clone()).collect();
         let mut others = Self {
             person,
             maybe: Vec::new(),

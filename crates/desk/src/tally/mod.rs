@@ -245,7 +245,9 @@ impl Counter {
             self.changed.extend(view.guests_ever());
         }
         changed.retain(|it| it.guest.is_some() || !self.holdings.knows(it.record));
-        self.reports.count_around(device, changed).await?;
+        for entry in self.reports.count_around(device, changed).await? {
+            self.changed.remove(&entry);
+        }
         self.holdings.count_some(device, self.sweep.is_none() || self.recount_at.is_some()).await
     }
 

@@ -9,7 +9,7 @@ use crate::device::Device;
 use crate::entry::{Entry, Source};
 use crate::exchange::Twins;
 use crate::fields::says_where;
-use crate::news::Fate;
+use crate::news::{Fate, Person};
 use crate::people::Graph;
 use crate::presence::PRESENCE_NOTES;
 use crate::problem::Outcome;
@@ -70,7 +70,11 @@ impl Reports {
             entries.extend(Entry::new(summary.id.into(), &device.filled_in(summary, says_where).await?, now));
         }
         let graph = Graph::around(device, entries, now).await?;
-        ids.into_iter().for_each(|report| self.count(report, &graph, now));
+        let (ids, mut counted) = (BTreeSet::from_iter(ids.into_iter().map(EntryId::from)), BTreeSet::new());
+        for circle in graph.circles(&ids) {
+            let reports = circle.iter().copied().filter(|&it| ids.contains(it) && counted.insert(it));
+            self.count(reports.collect(), &circle, &graph);
+        }
         Ok(())
     }
 
@@ -103,22 +107,23 @@ impl Reports {
             wanted.extend(links.pairs.into_iter().map(|(guest, _)| guest));
             wanted.extend(batch.iter().filter(|_| links.cut_short).cloned());
         }
-        self.count_starting_at(device, wanted).await
+        self.count_starting_at(device, wanted).await.map(drop)
     }
 
-    /// Counts again every person whom a change to these entries can affect.
-    pub async fn count_around(&mut self, device: &Device, changed: Vec<EntryId>) -> Outcome<()> {
+    /// Counts again every person whom a change to these entries can affect. Returns the entries for which that has now
+    /// been done, which may be many more.
+    pub async fn count_around(&mut self, device: &Device, changed: Vec<EntryId>) -> Outcome<Vec<EntryId>> {
         if changed.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let pairs = device.links(changed.clone()).await?.pairs;
         self.count_starting_at(device, changed.into_iter().chain(pairs.into_iter().map(|(_, other)| other)).collect())
             .await
     }
 
-    async fn count_starting_at(&mut self, device: &Device, starts: BTreeSet<EntryId>) -> Outcome<()> {
+    async fn count_starting_at(&mut self, device: &Device, starts: BTreeSet<EntryId>) -> Outcome<Vec<EntryId>> {
         let now = device.now();
-        let mut graph = Graph::new(now);
+        let (mut graph, mut counted) = (Graph::new(now), BTreeSet::new());
         graph.look_up(device, starts.clone()).await?;
         for circle in graph.circles(&starts) {
             circle.iter().for_each(|entry| self.corrections.forget(entry));
@@ -128,11 +133,11 @@ impl Reports {
                 self.note_due(&circle, &graph, now);
             }
             let reports = circle.iter().filter(|it| it.guest.is_none() && self.counted.contains_key(&it.record));
-            for report in Vec::from_iter(reports) {
-                self.count(report.record, &graph, now);
-            }
+            self.count(reports.copied().collect(), &circle, &graph);
+            counted.extend(circle);
         }
-        Ok(())
+        let is_done = |id: &&&EntryId| graph.known(id).is_some() && graph.tied_to(id).all(|it| counted.contains(it));
+        Ok(counted.iter().filter(is_done).filter(|_| !graph.cut_short).map(|&id| id.clone()).collect())
     }
 
     fn note_due(&mut self, linked: &BTreeSet<&EntryId>, graph: &Graph, now: i64) {
@@ -143,14 +148,24 @@ impl Reports {
         }
     }
 
-    fn count(&mut self, report: RecordId, graph: &Graph, now: i64) {
-        let id = EntryId::from(report);
-        let linked = graph.possibly(&id);
-        self.note_due(&linked, graph, now);
-        _ = if graph.cut_short { self.unsure.insert(report) } else { self.unsure.remove(&report) };
+    /// Counts some of the reports in one circle.
+    fn count(&mut self, reports: Vec<&EntryId>, circle: &BTreeSet<&EntryId>, graph: &Graph) {
+        if reports.is_empty() {
+            return;
+        }
+        let linked = circle.iter().copied().filter(|id| !graph.is_erased(id)).collect();
+        self.note_due(&linked, graph, graph.now());
         let is_pending = linked.iter().filter_map(|id| graph.get(id)).any(|entry| entry.awaits_place);
-        _ = if is_pending { self.pending.insert(report) } else { self.pending.remove(&report) };
-        let new = latest_news(&id, graph).map(|(camp, fate)| {
+        let mut news = BTreeMap::from_iter(graph.people(reports.iter().copied()).iter().filter_map(latest_news));
+        for id in reports {
+            _ = if graph.cut_short { self.unsure.insert(id.record) } else { self.unsure.remove(&id.record) };
+            _ = if is_pending { self.pending.insert(id.record) } else { self.pending.remove(&id.record) };
+            self.set(id.record, news.remove(id));
+        }
+    }
+
+    fn set(&mut self, report: RecordId, news: Option<(String, Fate)>) {
+        let new = news.map(|(camp, fate)| {
             let at = *self.camps.entry(camp).or_insert(self.sums.len() as u32);
             self.sums.resize(self.camps.len(), Fates::default());
             (at, fate)
@@ -168,11 +183,8 @@ pub fn is_a_report(entry: &Entry) -> bool {
     entry.source == Source::Report && !(entry.is_as_imported() && entry.status() == "unknown")
 }
 
-/// The camp and the fate of a report's person, unless an earlier report is theirs too.
-fn latest_news(report: &EntryId, graph: &Graph) -> Option<(String, Fate)> {
-    let person = graph.person(report)?;
-    if person.entries.iter().filter(|it| is_a_report(it)).map(|entry| &entry.id).min() != Some(report) {
-        return None;
-    }
-    Some((person.latest()[0].place.key().0, person.fate()?))
+/// The first of a person's reports, with the camp and the fate that it counts towards.
+fn latest_news(person: &Person) -> Option<(EntryId, (String, Fate))> {
+    let first = person.entries.iter().filter(|it| is_a_report(it)).map(|entry| &entry.id).min()?;
+    Some((first.clone(), (person.latest()[0].place.key().0, person.fate()?)))
 }

@@ -32,6 +32,7 @@ mod open_pages;
 mod overview;
 mod own_phones;
 mod pfif;
+mod pfif_feed;
 mod places;
 mod plain;
 mod ports;

@@ -59,7 +59,7 @@ pub fn tells_of(export: &str, id: &str) -> bool {
         .any(|element| element.contains(id) && !is_bare(element.rsplit("1.4\">").next().unwrap()))
 }
 
-fn record_of(laptop: &Laptop, name: &str, kind: &str) -> RecordId {
+pub fn record_of(laptop: &Laptop, name: &str, kind: &str) -> RecordId {
     let found: Value = serde_json::from_str(&laptop.says(&["search", name, "--json"])).unwrap();
     let hit = found["hits"].as_array().unwrap().iter().find(|hit| hit["summary"]["kind"] == kind).unwrap();
     hit["record"].as_str().unwrap().parse().unwrap()

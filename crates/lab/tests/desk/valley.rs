@@ -187,6 +187,25 @@ fn the_rest_of_a_record_comes_at_one_tap_or_unasked_for_a_standing_search() {
 }
 
 #[test]
+fn the_pfif_feed_gives_a_person_again_when_their_text_arrives() {
+    let valley = Valley::start();
+    let (shelter, record, notes) =
+        valley.only_a_summary_of(Kind::Sighting, "Ana", |notes| json!({ "name": "Ana", "text": notes }));
+    let mut client = Client::new(&shelter.url, &shelter.token);
+    let feed = |client: &Client, since: jiff::Timestamp| {
+        std::io::read_to_string(client.download(&format!("/exchange/people?min_entry_date={since}")).unwrap()).unwrap()
+    };
+    let before = feed(&client, jiff::Timestamp::UNIX_EPOCH);
+    let date = before.split("<pfif:entry_date>").nth(1).unwrap().split('<').next().unwrap();
+    let since = date.parse::<jiff::Timestamp>().unwrap() + jiff::SignedDuration::from_secs(1);
+    assert!(!before.contains(&notes) && !feed(&client, since).contains(&notes));
+    until("the text has come", || {
+        matches!(client.ask(&Request::Fetch(record)).unwrap().result, Ok(Reply::Reading(Reading::Whole(_))))
+    });
+    assert!(feed(&client, since).contains(&notes));
+}
+
+#[test]
 fn a_shelter_with_only_summaries_says_what_its_exports_lack() {
     let valley = Valley::start();
     let get = |shelter: &Member, path: &str| {

@@ -7,6 +7,7 @@ mod freight;
 mod keys;
 mod locked;
 mod metrics;
+mod page_threads;
 mod permissions;
 mod photos;
 mod reply;
@@ -29,6 +30,7 @@ pub use self::access::{Access, Bearer, Denied, authorise, bearer_token, require_
 pub use self::connections::serve_connections;
 pub use self::description::openapi;
 pub use self::locked::wait_for_key;
+pub use self::page_threads::on_own_threads;
 pub use self::permissions::permission_for;
 use self::reply::Problem;
 use crate::{Config, Handle, StartError};

@@ -48,7 +48,7 @@ pub(super) use self::rows::{MAX_SHORT_NOTE_CHARS, is_withheld, is_yes_or_no};
 pub use self::stand_ins::is_spent;
 use self::stored::Mark;
 pub use self::stored::{IMPORTED, date_of_row};
-pub use self::twins::{Keyless, TwinGuest, Twins};
+pub use self::twins::{Keyless, TwinGuest, Twins, is_keyless};
 use super::understanding::Reader;
 use super::{CODE_DIGITS, Fate, Import, Progress, ROWS_AHEAD, Subject, pfif, pfif_in};
 use crate::device::Device;

@@ -33,7 +33,7 @@ struct Listing {
 #[derive(Default)]
 pub struct Keyless(watch::Sender<BTreeMap<Kind, Listing>>);
 
-fn is_keyless(view: &RecordView) -> bool {
+pub fn is_keyless(view: &RecordView) -> bool {
     !view.fields.contains_key(IMPORT_KEY) && view.fields.keys().any(|field| field.contains(IMPORTED))
 }
 

@@ -102,13 +102,18 @@ impl Twins {
     }
 
     pub async fn read_with_twins(device: &Device, id: RecordId) -> Outcome<Option<(RecordView, Self)>> {
-        let Some(mut view) = device.read(id).await? else { return Ok(None) };
+        let Some(view) = device.read(id).await? else { return Ok(None) };
+        Self::allow_for(device, view).await.map(Some)
+    }
+
+    /// What `read_with_twins` makes of a record that has just been read.
+    pub async fn allow_for(device: &Device, mut view: RecordView) -> Outcome<(RecordView, Self)> {
         let (twins, _) = Self::around(device, vec![&view]).await?;
         twins.follow_the_kept(&mut view, device.now());
         twins.add_notes(&mut view, device.now());
         twins.add_amounts(&mut view);
         twins.add_beds(&mut view, device.now());
-        Ok(Some((view, twins)))
+        Ok((view, twins))
     }
 
     /// Rosters without the guests who are listed on another, and supplies with their twins' amounts. A record that has

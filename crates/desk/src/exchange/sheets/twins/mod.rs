@@ -26,7 +26,7 @@ use floodline_sheets::comparable;
 
 use self::copies::Twin;
 pub use self::guests::TwinGuest;
-pub use self::keyless::Keyless;
+pub use self::keyless::{Keyless, is_keyless};
 use self::origin::written_key;
 pub(super) use self::origin::{Origins, PILE};
 use self::stock::Stocks;

@@ -3,23 +3,35 @@
 //! 1. Accounts of the person are ordered. Any part of that order which runs in a circle is left out.
 //! 2. A check-out takes the place of the sightings that it ends.
 //! 3. Reports as filed, which say only that a family has no news, are weighed against the result.
+//!
+//! The order is defined between every two accounts, but a person can have thousands. So each account is tried first
+//! against those that are likeliest to be later, and the work is usually linear. `tests.rs` has the plain definition.
 
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use floodline_api::{DeviceId, UpdateId};
+
+use super::components::Components;
+use super::shown::Shown;
 use super::timing::{Clock, Timing};
-use crate::entry::{Entry, Source};
+use crate::entry::{Entry, EntryId, Source};
 use crate::seen::{CLOCKS_AGREE_WITHIN_S, FUTURE_S};
 
 /// The positions of the entries that no other is known to be later than. There is at least one.
-pub fn latest(entries: &[Entry], now: i64) -> BTreeSet<usize> {
+pub fn latest(entries: &[Entry], duplicates: &BTreeSet<EntryId>, now: i64) -> BTreeSet<usize> {
     let order = Order::new(entries, now);
     let entry = |account: usize| order.accounts[account].entry;
-    let distinct = (0..order.accounts.len()).filter(|&it| !entries.iter().any(|twin| twin.supersedes(entry(it))));
+    let distinct = order.newest_first.iter().copied().filter(|&it| !duplicates.contains(&entry(it).id));
     let (reports, news): (Vec<_>, Vec<_>) = distinct.partition(|&it| entry(it).is_as_filed);
 
+    let stays = Vec::from_iter(news.iter().copied().filter(|&it| entry(it).source == Source::Guest));
     let mut latest = BTreeSet::new();
     for account in order.maximal(&news) {
-        let check_outs = Vec::from_iter(news.iter().copied().filter(|&guest| ends(entry(guest), entry(account))));
+        let check_outs = Vec::from_iter(stays.iter().copied().filter(|&guest| ends(entry(guest), entry(account))));
         latest.extend(if check_outs.is_empty() { vec![account] } else { check_outs });
     }
 
@@ -48,15 +60,34 @@ struct Account<'a> {
     timing: &'a Timing,
 }
 
+impl Account<'_> {
+    /// No comparison takes it to begin later than this.
+    fn begins(&self) -> i64 {
+        self.timing.span().from.max(self.entry.last_listed.unwrap_or(i64::MIN))
+    }
+
+    fn update(&self) -> Option<UpdateId> {
+        if let Clock::Writer(update) = self.timing.clock { Some(update) } else { None }
+    }
+}
+
 struct Order<'a> {
     accounts: Vec<Account<'a>>,
-    /// For each account, those that it names as shown to its writer.
-    listed: Vec<BTreeSet<usize>>,
-    /// For each account, those that it names, and those that they answer in turn.
-    shown: Vec<BTreeSet<usize>>,
+    /// All of them, by their times alone. It decides only which are tried first.
+    newest_first: Vec<usize>,
+    shown: Shown,
     /// For each account, itself and those that other copies of a guest's row give of the same thing.
     tellings: Vec<Vec<usize>>,
     now: i64,
+    #[cfg(test)]
+    comparisons: std::cell::Cell<usize>,
+}
+
+/// What is latest among some accounts, by each of the measures that `is_dated_later` goes by.
+struct Frontier {
+    begins: i64,
+    /// Each device's undated account with the highest number, and that number.
+    last_written: BTreeMap<DeviceId, (u32, usize)>,
 }
 
 impl<'a> Order<'a> {
@@ -65,28 +96,25 @@ impl<'a> Order<'a> {
             entry.timings.iter().map(move |timing| Account { entry, position, timing })
         };
         let accounts: Vec<_> = entries.iter().enumerate().flat_map(of_entry).collect();
-        let mut labelled = BTreeMap::<&str, Vec<usize>>::new();
-        for (at, account) in accounts.iter().enumerate() {
-            labelled.entry(&account.timing.label).or_default().push(at);
-        }
-        let listed: Vec<_> = accounts.iter().map(|account| listed_by(account, &accounts, &labelled)).collect();
-        let reach = |start: usize| {
-            let (mut reached, mut next) = (BTreeSet::new(), vec![start]);
-            while let Some(at) = next.pop() {
-                // A dated account may be older than what its writer saw, so an answer to it is no answer to those.
-                if at == start || accounts[at].timing.seen.is_none() {
-                    next.extend(listed[at].iter().filter(|&&earlier| reached.insert(earlier)));
-                }
-            }
-            reached
-        };
+        let mut newest_first = Vec::from_iter(0..accounts.len());
+        newest_first.sort_by_cached_key(|&at| Reverse((accounts[at].begins(), accounts[at].update(), at)));
+        let is_dated = accounts.iter().map(|account| account.timing.seen.is_some()).collect();
+        let shown = Shown::new(listed_by_each(&accounts), is_dated, newest_first.iter().rev().copied());
+        let copied = Vec::from_iter((0..accounts.len()).filter(|&at| accounts[at].entry.source == Source::Guest));
         let tellings = |at: usize| {
             let own = accounts[at].entry;
-            let copies = (0..accounts.len()).take_while(|_| !own.twin.copies.is_empty());
+            let copies = copied.iter().copied().take_while(|_| !own.twin.copies.is_empty());
             copies.filter(|&other| repeats(own, accounts[other].entry)).chain([at]).collect()
         };
-        let all = 0..accounts.len();
-        Self { shown: all.clone().map(reach).collect(), tellings: all.map(tellings).collect(), listed, accounts, now }
+        Self {
+            tellings: (0..accounts.len()).map(tellings).collect(),
+            accounts,
+            newest_first,
+            shown,
+            now,
+            #[cfg(test)]
+            comparisons: Default::default(),
+        }
     }
 
     fn is_a_death(&self, account: usize) -> bool {
@@ -95,18 +123,20 @@ impl<'a> Order<'a> {
 
     /// Whether the writer of `one` knew of `other`, from any copy. Only a writer who was shown a death itself knew of it.
     fn knew_of(&self, one: usize, other: usize) -> bool {
-        let known = &(if self.is_a_death(other) { &self.listed } else { &self.shown })[one];
-        self.tellings[other].iter().any(|telling| known.contains(telling))
+        let knows = if self.is_a_death(other) { Shown::lists } else { Shown::reaches };
+        self.tellings[other].iter().any(|&telling| knows(&self.shown, one, telling))
     }
 
     /// An account is later than what its writer had been shown, unless it says when the person was seen.
     fn answers(&self, one: usize, other: usize) -> bool {
         let is_of_now = self.accounts[one].timing.seen.is_none() || !self.accounts[other].entry.has_news();
-        is_of_now && self.knew_of(one, other) && !self.shown[other].contains(&one)
+        is_of_now && self.knew_of(one, other) && !self.shown.reaches(other, one)
     }
 
     /// Importing a row again is no news. So whatever is later than one copy of a row is later than them all.
     fn is_later(&self, one: usize, other: usize) -> bool {
+        #[cfg(test)]
+        self.comparisons.update(|count| count + 1);
         let (ours, theirs) = (&self.tellings[one], &self.tellings[other]);
         let any_later = |ours: &[usize], theirs: &[usize]| {
             ours.iter().any(|&one| theirs.iter().any(|&other| self.is_told_later(one, other)))
@@ -116,7 +146,7 @@ impl<'a> Order<'a> {
 
     fn is_told_later(&self, one: usize, other: usize) -> bool {
         let (ours, theirs) = (self.accounts[one], self.accounts[other]);
-        let is_dated_later = || is_dated_later(ours, theirs, self.knew_of(one, other), self.now);
+        let is_dated_later = || is_dated_later(ours, theirs, || self.knew_of(one, other), self.now);
         ours.position != theirs.position
             && ours.entry.has_news()
             && (self.answers(one, other) || (!self.answers(other, one) && is_dated_later()))
@@ -137,20 +167,63 @@ impl<'a> Order<'a> {
         }
     }
 
+    fn frontier(&self, among: &[usize]) -> Frontier {
+        let mut frontier = Frontier { begins: i64::MIN, last_written: BTreeMap::new() };
+        for &at in among.iter().flat_map(|&it| &self.tellings[it]) {
+            let account = self.accounts[at];
+            frontier.begins = frontier.begins.max(account.begins());
+            if let Some(update) = account.update().filter(|_| account.timing.seen.is_none()) {
+                let last = frontier.last_written.entry(update.writer.device).or_insert((update.seq, at));
+                *last = (update.seq, at).max(*last);
+            }
+        }
+        frontier
+    }
+
+    /// The last undated account that this one's device wrote, if that came after it.
+    fn written_after(&self, account: usize, frontier: &Frontier) -> Option<usize> {
+        let update = self.accounts[account].update()?;
+        frontier.last_written.get(&update.writer.device).filter(|last| last.0 > update.seq).map(|last| last.1)
+    }
+
+    /// False only if none of the accounts behind that frontier `is_later` than this one.
+    fn may_have_a_later(&self, account: usize, frontier: &Frontier) -> bool {
+        let Account { entry, timing, .. } = self.accounts[account];
+        let may_answer = |lister: usize| self.accounts[lister].timing.seen.is_none() || !entry.has_news();
+        frontier.begins > timing.span().until
+            || (frontier.begins == timing.span().until && entry.is_as_filed)
+            || self.written_after(account, frontier).is_some()
+            || self.tellings[account].len() > 1
+            || self.shown.listers(account).any(may_answer)
+    }
+
     /// Those of some accounts that none of the others is later than. In a circle some time must be wrong, so no time
     /// counts there. Answers still do, since they alone cannot make a circle.
     fn maximal(&self, among: &[usize]) -> Vec<usize> {
-        let is_later = |one: usize, other: usize| self.is_later(among[one], among[other]);
-        let circles = strongly_connected(among.len(), is_later);
-        let outdates = |one: usize, other: usize| {
-            is_later(one, other) && (circles[one] != circles[other] || self.answers(among[one], among[other]))
+        let (frontier, is_among) = (self.frontier(among), BTreeSet::from_iter(among));
+        let rivals = |it: usize| (if self.may_have_a_later(it, &frontier) { among } else { &[] }).iter().copied();
+        // A circle through an account has only accounts that are later than it, and a recent one has few of those.
+        let mut circles = Components::new(self.accounts.len());
+        let mut counts_against = |later: usize, earlier: usize| {
+            self.answers(later, earlier) || {
+                circles.explore(later, rivals, |one, other| self.is_later(other, one));
+                circles.of(later) != circles.of(earlier)
+            }
         };
-        let all = 0..among.len();
-        let is_hidden = |it| all.clone().any(|other| outdates(other, it) && self.may_hide(among[other], among[it]));
-        let standing = Vec::from_iter(all.clone().filter(|&it| !is_hidden(it)));
+        let mut is_hidden = |it: usize| {
+            let answers = self.shown.listers(it).filter(|&lister| self.answers(lister, it));
+            let likeliest = answers.chain(self.written_after(it, &frontier)).filter(|other| is_among.contains(other));
+            let mut later = likeliest.chain(rivals(it)).filter(|&other| self.is_later(other, it));
+            later.any(|other| self.may_hide(other, it) && counts_against(other, it))
+        };
+        let mut standing = Vec::from_iter(among.iter().copied().filter(|&it| !is_hidden(it)));
         // Nothing is lost if a death gives way to later news of it, for as long as that news stands.
-        let is_restated = |it| standing.iter().any(|&other| self.is_a_death(among[other]) && outdates(other, it));
-        standing.iter().filter(|&&it| !is_restated(it)).map(|&it| among[it]).collect()
+        let deaths = Vec::from_iter(standing.iter().copied().filter(|&it| self.is_a_death(it)));
+        standing.retain(|&it| {
+            !self.may_have_a_later(it, &frontier)
+                || !deaths.iter().any(|&death| self.is_later(death, it) && counts_against(death, it))
+        });
+        standing
     }
 }
 
@@ -170,28 +243,40 @@ fn are_notes_on_one_person(one: &Entry, other: &Entry) -> bool {
     })
 }
 
-/// The accounts that one names as shown to its writer, or was logged in answer to.
-fn listed_by(account: &Account, all: &[Account], labelled: &BTreeMap<&str, Vec<usize>>) -> BTreeSet<usize> {
-    let answered = account.entry.links.iter().filter(|(_, link)| link.is_answer).map(|(other, _)| other.to_string());
-    let mut listed = BTreeSet::new();
-    for label in account.timing.follows.iter().cloned().chain(answered) {
-        for &at in labelled.get(&*label).into_iter().flatten() {
-            let named = all[at];
-            let is_meant_too = |other: &Account| {
-                // An answer to one import of a person or a note is an answer to every other, unless that has later news.
-                let is_its_twin = other.entry.is_as_imported()
-                    && other.entry.is_twin_of(named.entry)
-                    && (!other.entry.supersedes(named.entry) || other.entry.gist() == named.entry.gist());
-                is_its_twin || (other.position == named.position && account.timing.lists_whole_entries())
-            };
-            listed.extend((0..all.len()).filter(|&other| other == at || is_meant_too(&all[other])));
-        }
+/// For each account, those that it names as shown to its writer, or was logged in answer to.
+fn listed_by_each(all: &[Account]) -> Vec<BTreeSet<usize>> {
+    let (mut labelled, mut imported) = (BTreeMap::<&str, Vec<usize>>::new(), BTreeMap::<&str, Vec<usize>>::new());
+    for (at, account) in all.iter().enumerate() {
+        labelled.entry(&account.timing.label).or_default().push(at);
+        account.entry.imported.iter().for_each(|it| imported.entry(&it.key).or_default().push(at));
     }
-    listed
+    let listed_by = |account: &Account| {
+        let answered = account.entry.links.iter().filter(|(_, link)| link.is_answer).map(|(it, _)| it.to_string());
+        let mut listed = BTreeSet::new();
+        for label in account.timing.follows.iter().cloned().chain(answered) {
+            for &at in labelled.get(&*label).into_iter().flatten() {
+                let Account { entry: named, position, .. } = all[at];
+                // An answer to one import of a person or a note is an answer to every other, unless that has later news.
+                let is_its_twin = |other: &Entry| {
+                    other.is_as_imported()
+                        && other.is_twin_of(named)
+                        && (!other.supersedes(named) || other.gist() == named.gist())
+                };
+                let imports = named.imported.iter().flat_map(|it| &imported[&*it.key]);
+                listed.extend(imports.filter(|&&other| is_its_twin(all[other].entry)).chain([&at]));
+                if account.timing.lists_whole_entries() {
+                    let first = all.partition_point(|it| it.position < position);
+                    listed.extend(first..first + named.timings.len());
+                }
+            }
+        }
+        listed
+    };
+    all.iter().map(listed_by).collect()
 }
 
 /// Whether `one` is later than `other`, going by their times and by what is known of their clocks.
-fn is_dated_later(one: Account, other: Account, was_shown: bool, now: i64) -> bool {
+fn is_dated_later(one: Account, other: Account, was_shown: impl Fn() -> bool, now: i64) -> bool {
     let (ours, theirs) = (one.timing, other.timing);
     let on_one_device = match (ours.clock, theirs.clock) {
         (Clock::Unknown, _) | (_, Clock::Unknown) => return false,
@@ -240,7 +325,7 @@ fn is_dated_later(one: Account, other: Account, was_shown: bool, now: i64) -> bo
     // A clock can be wrong by any amount, so it puts nothing after a death of which the writer did not know. Even
     // another death could itself be contradicted, and would then take this one with it.
     if other.entry.says("dead") {
-        return is_beyond_error && was_shown;
+        return is_beyond_error && was_shown();
     }
     // Such an answer does not say which of the entry's statuses its writer had seen.
     let is_about_it = ours.follows.is_empty() && one.entry.about.is_some_and(|about| other.entry.id == about.into());
@@ -271,46 +356,4 @@ fn ends(guest: &Entry, other: &Entry) -> bool {
         && other.places.len() <= 1
         && other.place.key() == guest.place.key();
     (other.is_as_filed || is_there) && other.timings.iter().all(is_before_it)
-}
-
-/// Kosaraju's algorithm. Two nodes get the same number if each can be reached from the other.
-fn strongly_connected(nodes: usize, has_edge: impl Fn(usize, usize) -> bool) -> Vec<Option<usize>> {
-    let (mut is_visited, mut finished) = (vec![false; nodes], Vec::new());
-    for root in 0..nodes {
-        let mut path = Vec::from_iter((!is_visited[root]).then_some((root, 0..nodes)));
-        while let Some((node, untried)) = path.last_mut() {
-            is_visited[*node] = true;
-            match untried.find(|&next| !is_visited[next] && has_edge(*node, next)) {
-                Some(next) => path.push((next, 0..nodes)),
-                None => finished.extend(path.pop().map(|(node, _)| node)),
-            }
-        }
-    }
-    let mut components = vec![None; nodes];
-    for root in finished.into_iter().rev() {
-        let mut next = Vec::from_iter(components[root].is_none().then_some(root));
-        while let Some(node) = next.pop() {
-            components[node] = Some(root);
-            for (other, component) in components.iter_mut().enumerate() {
-                if component.is_none() && has_edge(other, node) {
-                    *component = Some(root);
-                    next.push(other);
-                }
-            }
-        }
-    }
-    components
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_nodes_of_one_circle_share_a_component() {
-        let edges = [(0, 1), (1, 2), (2, 3), (3, 1), (3, 4), (4, 5), (5, 4)];
-        let components = strongly_connected(7, |from, to| edges.contains(&(from, to)));
-        let firsts = components.iter().map(|it| components.iter().position(|other| other == it).unwrap());
-        assert_eq!(Vec::from_iter(firsts), [0, 1, 1, 1, 4, 4, 6]);
-    }
 }
