@@ -151,6 +151,6 @@ Finding comes first, and the small gain already cost it something, so the change
 - A report's camp is that of the hub that placed it, or else the one in which its writer was enrolled. A report from a vehicle on the road draws bodies to at most 8 of its district's shelters.
 - Only the body of a create, or of a check-in of up to 16 guests, is pushed. A check-in is matched only at its first shelter.
 - A restart forgets the recent sightings, so a report that comes afterwards finds them only at their other shelters.
-- Responders who walk between camps as members carry no pushes.
+- A responder who walks between camps carries pushes only [from their second round](walkers-as-vehicles.md).
 
 In each case the family's ask is answered as before.

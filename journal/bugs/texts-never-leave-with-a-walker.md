@@ -26,11 +26,11 @@ whether or not the hub took any backlog, so members are now invited only for bun
 At full size, at `03a4d223`, seed 1 has all 40,933 texts out of their camp (the last after 69.9 hours) and at three shelters (82.9 hours), and all 300 probes opened.
 `check` there breaks only `About`, once: a phone showed its own sighting, and five seconds later called its subject unavailable. That was not traced.
 
-**What is left.** A hub needs 28% of its disk free, and up to 10% more for its log's share. In a camp whose every phone is full of its own writes and of second copies, no hub has that, and the texts stay.
-Members could link to a walker as they do to a vehicle, or the hub could pass bundles through memory. Neither has been tried.
+**The third cause.** With every phone full, the walker was itself full from its third visit. The hub had given it third copies of its members' latest writes, which nobody could place before the earlier ones.
+It could never let go of them, and a full walker cannot take over as the hub, which is how the members' earlier writes get positions. We had expected to need links from members to the walker, but a walker with a large disk showed that room was enough.
+A phone now gives another camp's old writes that it cannot place at most a sixteenth of its disk. In the story, 19 of 100 sampled texts reached the shelter before, and all do now.
 
-A trace of the open story shows a further cause. From its third visit the walker is itself full, though it has no bundle, and it hands the hub about 227 KB at every visit, apparently the same waiting writes.
-The camp's log stays at 347 positions of 500 writes. So passing bundles through the hub would not be enough: the members' unplaced writes must reach the walker too, which favours letting members link to it.
+**What is left.** A visitor takes over as the hub only after 45 seconds. If its visits are shorter, and every phone of the camp is full, most texts stay.
 
-**Test.** The stories `walker-takes-what-full-members-hold` and `walker-joins-a-camp-whose-members-are-full` show the first cause. No story shows the second, or the rule for 48 hours.
-`open/full-hub-passes-nothing-to-a-walker` is expected to fail.
+**Test.** The stories `walker-takes-what-full-members-hold` and `walker-joins-a-camp-whose-members-are-full` show the first cause, and `full-hub-passes-nothing-to-a-walker` the third. No story shows the second, or the rule for 48 hours.
+`open/full-camp-passes-nothing-to-a-hurried-walker` is expected to fail.

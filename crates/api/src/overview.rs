@@ -60,6 +60,13 @@ pub struct Overview {
     pub unprotected: Vec<String>,
 }
 
+impl Overview {
+    /// The camps that a vehicle could visit.
+    pub fn places(&self) -> impl Iterator<Item = &CampOverview> {
+        self.camps.iter().filter(|camp| !camp.is_headquarters)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CampOverview {
     pub name: String,
@@ -72,6 +79,9 @@ pub struct CampOverview {
     /// The devices that are enrolled there, and have not been declared lost.
     pub shelters: u32,
     pub handhelds: u32,
+    /// It is where a headquarters is enrolled. No vehicle goes there, so plans and maps leave it out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_headquarters: bool,
     /// The age of the latest write that has come from there. Unlike the other ages, it is by the writer's clock.
     pub news_age_s: Option<u64>,
     /// Its writes that have arrived here, and are not known to be at three shelters. Only a shelter counts them, and

@@ -169,7 +169,7 @@ impl Neighbour {
 /// A link that cannot be made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FailedLink {
-    /// A device's name, an entry of `peers` or `thin_links`, or the names of network interfaces. Null if there is none to give.
+    /// A device's name or address, an entry of `peers` or `thin_links`, or the names of network interfaces. Null if there is none to give.
     pub peer: Option<String>,
     pub cause: LinkFailure,
     /// The system's or the protocol's own message, if there is one.

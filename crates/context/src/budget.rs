@@ -174,6 +174,10 @@ impl Budget {
         TransitRoom { total, pinned: beyond(self.share(Use::Summaries.leaves() - TRANSIT.0)).clamp(least, total) }
     }
 
+    pub fn after_freeing(self, bytes: u64) -> Self {
+        Self { free: self.free + bytes, ..self }
+    }
+
     /// Sets aside the log's share.
     pub fn on_a_handheld(self) -> Self {
         Self { is_handheld: true, for_the_log: self.share(LOG_SHARE).saturating_sub(self.segments), ..self }

@@ -16,8 +16,8 @@ impl Network {
     /// latest writes have not arrived.
     pub fn from_overview(overview: &Overview) -> Self {
         let is_local = |camp: &CampOverview| camp.district == overview.district;
-        let camps =
-            Vec::from_iter(overview.camps.iter().filter(|it| overview.camps.len() <= MAX_CAMPS || is_local(it)));
+        let is_small = overview.places().count() <= MAX_CAMPS;
+        let camps = Vec::from_iter(overview.places().filter(|it| is_small || is_local(it)));
         let numbers: BTreeMap<_, _> = camps.iter().map(|camp| &camp.name).zip(0..).collect();
         let mut network = Self::default();
         for (number, camp) in camps.iter().enumerate() {
@@ -45,5 +45,21 @@ impl Network {
             network.regions.push(Region { camps, passes_per_day });
         }
         network
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_headquarters_is_no_camp() {
+        let camp = |(name, is_headquarters): (&str, _)| CampOverview {
+            name: name.into(),
+            is_headquarters,
+            ..Default::default()
+        };
+        let overview = Overview { camps: [("base", true), ("North", false)].map(camp).into(), ..Overview::default() };
+        assert_eq!(Vec::from_iter(Network::from_overview(&overview).camps.into_iter().map(|it| it.name)), ["North"]);
     }
 }

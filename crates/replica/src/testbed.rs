@@ -34,6 +34,8 @@ pub(crate) struct Testbed {
     pub unreachable: Vec<usize>,
     /// Devices whose settings list all the others as peers.
     pub listing: Vec<usize>,
+    /// Pairs of devices that do not hear each other.
+    pub apart: Vec<[u64; 2]>,
     /// What each device's host keeps outside its disk.
     pub mementos: BTreeMap<usize, crate::Mementos>,
 }
@@ -124,6 +126,7 @@ impl Testbed {
             thin: Vec::new(),
             unreachable: Vec::new(),
             listing: Vec::new(),
+            apart: Vec::new(),
             mementos: BTreeMap::new(),
         };
         bed.wait(Millis::minutes(1));
@@ -186,7 +189,8 @@ impl Testbed {
 
     fn spread_beacons(&mut self) {
         for (device, own) in self.devices.iter_mut().zip(0..).filter(|_| self.gathered.is_some()) {
-            let others = self.beacons.iter().filter(|(address, _)| address.0 != own);
+            let is_apart = |other| self.apart.contains(&[own, other]) || self.apart.contains(&[other, own]);
+            let others = self.beacons.iter().filter(|(address, _)| address.0 != own && !is_apart(address.0));
             let is_listed = self.listing.contains(&(own as usize));
             device
                 .hear(others.map(|(&address, beacon)| Heard { address, beacon: beacon.clone(), is_listed }).collect());

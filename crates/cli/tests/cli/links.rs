@@ -193,3 +193,31 @@ fn a_headquarters_is_given_bodies_that_are_lasting_without_it_only_if_it_asks() 
     site.serve("base");
     until("it has the body", || is_whole(&site));
 }
+
+/// Two devices share a network that silently drops any packet of over 1,460 bytes.
+#[cfg(target_os = "linux")]
+const NARROW_MESH: &str = r#"mount -t tmpfs mesh /run; ip netns add desk; ip netns add phone; n=0
+    ip link add wlan0 netns desk type veth peer name wlan0 netns phone
+    for device in desk phone; do
+        n=$((n + 1)); nsenter --net=/run/netns/$device sh -ec "
+            ip link set lo up; ip link set wlan0 gso_max_segs 1 up; ip address add 10.0.0.$n/24 brd + dev wlan0
+            nft 'add table mesh; add chain mesh in { type filter hook input priority 0; }
+                add rule mesh in iifname wlan0 meta length > 1460 drop'"
+    done"#;
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_long_sighting_crosses_a_camps_network_that_drops_large_packets() {
+    if !crate::site::in_own_network(NARROW_MESH) {
+        return;
+    }
+    let mut site = Site::with(&["desk,shelter,North", "phone,handheld,North"]);
+    site.apart = vec!["desk", "phone"];
+    for device in ["desk", "phone"] {
+        std::fs::write(site.path(&format!("devices/{device}/floodline.toml")), "api = '127.0.0.1:0'").unwrap();
+        site.serve(device);
+    }
+    let text = String::from_iter((1..600_u32).map(|n| format!("{:x} ", n.wrapping_pow(7))));
+    site.write("phone", &format!("sighting 'Ana Ruiz' --text '{text}'"));
+    until("it has crossed", || site.finds("desk", "Ana Ruiz"));
+}

@@ -65,7 +65,7 @@ fn destinations<'a>(overview: &'a Overview, vehicle: &str) -> Vec<Destination<'a
     let latest = overview.camps.iter().find(|camp| own.last().is_some_and(|pass| pass.camp == camp.name));
     let offset = |to: Option<Coordinates>| Some(to?.km_from(latest?.position?));
     let mut all = Vec::new();
-    for camp in overview.camps.iter().filter(|&camp| Some(camp) != latest) {
+    for camp in overview.places().filter(|&camp| Some(camp) != latest) {
         if camp.district == overview.district || own.iter().any(|pass| pass.camp == camp.name) {
             all.push(Destination {
                 camp: &camp.name,

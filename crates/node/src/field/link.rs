@@ -13,7 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Notify, broadcast, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::lookahead::{CHUNK, Lookahead};
 use super::{Reachability, Reporter, Serial, pace, patience};
@@ -23,11 +23,12 @@ const CONNECT_WITHIN: Duration = Duration::from_secs(4);
 const NEXT_ROUTE_AFTER: Duration = Duration::from_millis(250);
 /// With its headers, a segment of this size fits the smallest packet that IPv6 and the usual tunnels must carry.
 #[cfg(unix)]
-const FAR_SEGMENT_BYTES: u32 = 1200;
+const SMALL_SEGMENT_BYTES: u32 = 1200;
 
 pub enum End {
     Accepted(TcpStream),
-    Dial(Vec<SocketAddr>),
+    /// It uses small packets if a link to that address has lately broken.
+    Dial(Vec<SocketAddr>, Reachability),
     /// A dial to an entry of `peers`, over a path that may carry small packets and lose large ones.
     Listed(Vec<SocketAddr>, Reachability),
     Thin(DuplexStream),
@@ -84,14 +85,18 @@ async fn carry(
     reporter: &Reporter,
 ) -> io::Result<()> {
     let (written, spoken, arrived) = (Notify::new(), Notify::new(), Notify::new());
-    let (stream, listed) = match end {
+    let (stream, dialled) = match end {
         End::Accepted(stream) => (stream, None),
-        End::Dial(routes) => (timeout(CONNECT_WITHIN, connect(routes, false)).await??, None),
+        End::Dial(routes, reachability) => {
+            let is_narrow = reachability.may_be_narrow(&routes, Instant::now());
+            (timeout(CONNECT_WITHIN, connect(routes.clone(), is_narrow)).await??, Some((routes, reachability)))
+        }
         End::Listed(routes, reachability) => {
             (timeout(CONNECT_WITHIN, connect(routes.clone(), true)).await??, Some((routes, reachability)))
         }
         End::Thin(stream) => return carry_thin(stream, chunks, serial, reporter).await,
     };
+    let (opened, route) = (Instant::now(), stream.peer_addr()?);
     stream.set_nodelay(true)?;
     limit_unsent(&stream, CHUNK)?;
     let outcome = tokio::select! {
@@ -100,10 +105,12 @@ async fn carry(
         Err(error) = patience::watch(&stream, &written, &arrived, silenced) => Err(error),
         never = pace::keep_sending(&stream) => match never {},
     };
-    if let Some((routes, reachability)) = listed
-        && outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut)
-    {
-        reachability.note_stall(&routes, tokio::time::Instant::now());
+    if let Some(((routes, reachability), error)) = dialled.zip(outcome.as_ref().err()) {
+        // If the other end's packets are the ones that are lost, it gives up first, and this end's link is reset.
+        reachability.note_break(route, Instant::now());
+        if error.kind() == io::ErrorKind::TimedOut {
+            reachability.note_stall(&routes, opened, Instant::now());
+        }
     }
     outcome
 }
@@ -149,24 +156,24 @@ async fn carry_thin(
     }
 }
 
-/// A tunnel on the way to a far peer may drop large packets and say nothing. Both ends keep to the size that is set here.
-async fn connect_to(route: SocketAddr, is_far: bool) -> io::Result<TcpStream> {
+/// A tunnel on the way to a far peer, or a camp's mesh, may drop large packets and say nothing. Both ends keep to the size that is set here.
+async fn connect_to(route: SocketAddr, is_narrow: bool) -> io::Result<TcpStream> {
     let socket = if route.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     #[cfg(unix)]
-    if is_far && !route.ip().to_canonical().is_loopback() {
-        SockRef::from(&socket).set_tcp_mss(FAR_SEGMENT_BYTES)?;
+    if is_narrow && !route.ip().to_canonical().is_loopback() {
+        SockRef::from(&socket).set_tcp_mss(SMALL_SEGMENT_BYTES)?;
     }
     #[cfg(not(unix))]
-    let _ = is_far;
+    let _ = is_narrow;
     socket.connect(route).await
 }
 
-async fn connect(routes: Vec<SocketAddr>, is_far: bool) -> io::Result<TcpStream> {
+async fn connect(routes: Vec<SocketAddr>, is_narrow: bool) -> io::Result<TcpStream> {
     let mut attempts = JoinSet::new();
     for (place, route) in (0..).zip(routes) {
         attempts.spawn(async move {
             sleep(NEXT_ROUTE_AFTER * place).await;
-            connect_to(route, is_far).await
+            connect_to(route, is_narrow).await
         });
     }
     let mut outcome = Err(io::ErrorKind::NotFound.into());
@@ -300,7 +307,8 @@ mod tests {
     async fn the_end_that_dialled_gives_up_on_a_dead_link_within_a_minute() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (reports, _reported) = mpsc::channel(1);
-        let (end, silenced) = (End::Dial(vec![listener.local_addr().unwrap()]), broadcast::Sender::new(1));
+        let (end, silenced) =
+            (End::Dial(vec![listener.local_addr().unwrap()], Reachability::default()), broadcast::Sender::new(1));
         let _link = Link::spawn(
             end,
             Serial(1),

@@ -328,7 +328,7 @@ impl Surroundings for Field {
                     Some(routes) if self.reachability.lists_any(&routes) => {
                         self.open(link, link::End::Listed(routes, self.reachability.clone()));
                     }
-                    Some(routes) => self.open(link, link::End::Dial(routes)),
+                    Some(routes) => self.open(link, link::End::Dial(routes, self.reachability.clone())),
                     None => self.stillborn.push(link),
                 }
             }

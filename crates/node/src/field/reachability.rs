@@ -1,9 +1,9 @@
-//! Whether broadcasts, and the `peers` and `thin_links` in the configuration, work. The replica knows only of devices
-//! that it can hear, so these failures are added to its status.
+//! Whether broadcasts, and the `peers` and `thin_links` in the configuration, work, and whether links carry what is sent.
+//! The replica knows only of devices that it can hear and of links that do not open, so these failures are added to its status.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -18,6 +18,8 @@ const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(5);
 pub const FIXED_SILENCE: Duration = Duration::from_secs(90);
 /// One link that stalls may be a fade. Another within this long is reported, for this long.
 const STALLS_WITHIN: Duration = Duration::from_secs(90);
+/// After a link has broken, those that are dialled to its address use small packets for this long. They cost under 1% more.
+const NARROW_FOR: Duration = Duration::from_secs(6 * 3600);
 const STALLS: &str = "links to it open, and then what is sent is not acknowledged: something on the way loses packets";
 
 /// One entry of `peers`, or one address of a headquarters.
@@ -30,8 +32,29 @@ struct FixedPeer {
     answer_due: Instant,
     /// Why it could not be asked, the last time that this was tried.
     error: Option<(LinkFailure, String)>,
-    /// When a link to it last ended with bytes unacknowledged, and whether the one before had too.
-    stall: Option<(Instant, bool)>,
+    stall: Option<Stall>,
+}
+
+/// When a link to a peer last ended with bytes unacknowledged, and whether it was opened after another that had too.
+#[derive(Clone, Copy)]
+struct Stall {
+    at: Instant,
+    is_repeat: bool,
+}
+
+impl Stall {
+    fn after(last: Option<Self>, opened: Instant, now: Instant) -> Self {
+        let is_repeat = last.is_some_and(|last| last.is_recent(now) && (last.is_repeat || last.at <= opened));
+        Self { at: now, is_repeat }
+    }
+
+    fn is_recent(self, now: Instant) -> bool {
+        now < self.at + STALLS_WITHIN
+    }
+
+    fn is_reported(self, now: Instant) -> bool {
+        self.is_repeat && self.is_recent(now)
+    }
 }
 
 impl FixedPeer {
@@ -43,6 +66,10 @@ impl FixedPeer {
 #[derive(Default)]
 struct State {
     peers: BTreeMap<String, FixedPeer>,
+    /// The recent stalls of neighbours that nothing lists, by the first of their addresses.
+    stalls: BTreeMap<SocketAddr, Stall>,
+    /// When a link to each host last broke.
+    breaks: BTreeMap<IpAddr, Instant>,
     /// The thin links that are not connected, each with the time from which that is reported, and any error.
     thin_links: BTreeMap<String, (Instant, Option<String>)>,
     /// Why the last broadcast was not sent.
@@ -63,7 +90,7 @@ impl Reachability {
         *self.state() = State {
             peers: config.peers.iter().map(|peer| (peer.clone(), unheard())).collect(),
             thin_links: config.thin_links.iter().map(|it| (it.name(), (now + FIRST_ANSWER_WITHIN, None))).collect(),
-            broadcast_failure: None,
+            ..State::default()
         };
     }
 
@@ -81,10 +108,29 @@ impl Reachability {
     }
 
     /// A link to one of these addresses was made, and has then timed out.
-    pub(super) fn note_stall(&self, routes: &[SocketAddr], now: Instant) {
-        for peer in self.state().peers.values_mut().filter(|peer| routes.iter().any(|it| peer.addresses.contains(it))) {
-            peer.stall = Some((now, peer.stall.is_some_and(|(last, _)| now < last + STALLS_WITHIN)));
+    pub(super) fn note_stall(&self, routes: &[SocketAddr], opened: Instant, now: Instant) {
+        let (state, mut is_listed) = (&mut *self.state(), false);
+        for peer in state.peers.values_mut().filter(|peer| routes.iter().any(|it| peer.addresses.contains(it))) {
+            (peer.stall, is_listed) = (Some(Stall::after(peer.stall, opened, now)), true);
         }
+        state.stalls.retain(|_, stall| stall.is_recent(now));
+        if let Some(&first) = routes.iter().min().filter(|_| !is_listed) {
+            let stall = Stall::after(state.stalls.get(&first).copied(), opened, now);
+            state.stalls.insert(first, stall);
+        }
+    }
+
+    /// A link to that address was made, and has then ended with an error.
+    pub(super) fn note_break(&self, route: SocketAddr, now: Instant) {
+        let breaks = &mut self.state().breaks;
+        breaks.retain(|_, at| now < *at + NARROW_FOR);
+        breaks.insert(route.ip().to_canonical(), now);
+    }
+
+    /// Whether something on the way to a neighbour may be dropping large packets.
+    pub(super) fn may_be_narrow(&self, routes: &[SocketAddr], now: Instant) -> bool {
+        let breaks = &self.state().breaks;
+        routes.iter().filter_map(|route| breaks.get(&route.ip().to_canonical())).any(|&at| now < at + NARROW_FOR)
     }
 
     pub(super) fn note_thin_link_up(&self, name: &str) {
@@ -139,7 +185,7 @@ impl Reachability {
             let (cause, detail) = match &peer.error {
                 Some((cause, error)) => (*cause, Some(error.clone())),
                 None if now < peer.answer_due => {
-                    peer.stall.filter(|&(last, is_repeat)| is_repeat && now < last + STALLS_WITHIN)?;
+                    peer.stall.filter(|stall| stall.is_reported(now))?;
                     (LinkFailure::Dropped, Some(STALLS.into()))
                 }
                 None if peer.is_headquarters => return None,
@@ -154,7 +200,12 @@ impl Reachability {
             cause: LinkFailure::ThinLinkDown,
             detail: why.clone(),
         });
-        state.broadcast_failure.clone().into_iter().chain(silent).chain(down).collect()
+        let stalled = state.stalls.iter().filter(|(_, stall)| stall.is_reported(now)).map(|(address, _)| FailedLink {
+            peer: Some(address.to_string()),
+            cause: LinkFailure::Dropped,
+            detail: Some(STALLS.into()),
+        });
+        state.broadcast_failure.clone().into_iter().chain(silent).chain(stalled).chain(down).collect()
     }
 }
 
@@ -177,14 +228,31 @@ mod tests {
         assert_eq!(causes(FIRST_ANSWER_WITHIN), []);
         assert_eq!(causes(FIXED_SILENCE), [LinkFailure::NoAnswer]);
 
-        reachability.note_stall(&[address], start);
+        reachability.note_stall(&[address], start, start);
         assert_eq!(causes(Duration::ZERO), []);
-        reachability.note_stall(&[address], start);
+        reachability.note_stall(&[address], start, start);
         assert_eq!(causes(Duration::ZERO), [LinkFailure::Dropped]);
         reachability.note_heard(address, start + STALLS_WITHIN);
         assert_eq!(causes(STALLS_WITHIN), []);
 
         reachability.note_asked(name, Err((LinkFailure::NoRoute, &io::ErrorKind::NetworkUnreachable.into())));
         assert_eq!(causes(Duration::ZERO), [LinkFailure::NoRoute]);
+    }
+
+    #[test]
+    fn a_neighbour_whose_link_stalls_is_dialled_with_small_packets_and_reported_if_that_stalls_too() {
+        let (reachability, start) = (Reachability::default(), Instant::now());
+        let (routes, at) = ([SocketAddr::from(([192, 0, 2, 7], 7351))], |s| start + Duration::from_secs(s));
+        let peers = |now| Vec::from_iter(reachability.failed_links(now).into_iter().flat_map(|it| it.peer));
+        assert!(!reachability.may_be_narrow(&routes, start));
+        reachability.note_break(routes[0], at(10));
+        assert!(reachability.may_be_narrow(&routes, at(10)));
+        assert!(!reachability.may_be_narrow(&routes, at(10) + NARROW_FOR));
+
+        (10..12).for_each(|ended| reachability.note_stall(&routes, start, at(ended)));
+        assert_eq!(peers(at(12)), [""; 0], "one fade has ended two links");
+        reachability.note_stall(&routes, at(12), at(30));
+        assert_eq!(peers(at(30)), ["192.0.2.7:7351"]);
+        assert_eq!(peers(at(30) + STALLS_WITHIN), [""; 0]);
     }
 }

@@ -85,6 +85,8 @@ struct Kept {
     bytes: u32,
     /// How many hours from its district the best peer is that is known to have it.
     passed_to: Option<u8>,
+    /// That peer.
+    carrier: Option<DeviceId>,
 }
 
 /// Where a peer stands on the way to a district.
@@ -122,6 +124,9 @@ pub(crate) struct Addenda {
     strays: BTreeMap<UpdateId, DistrictId>,
     /// When this shelter lately took addenda for its district, and the age of the oldest. The latest are last.
     lags: VecDeque<(Millis, u8)>,
+    /// Those that have been dropped and are wanted again, each with when it expires, and how often that has happened.
+    dropped: BTreeMap<Address, Millis>,
+    drops: u64,
 }
 
 fn key(address: Address) -> Vec<u8> {
@@ -148,7 +153,8 @@ impl Addenda {
 
     fn list(&mut self, address: Address, expires: Millis, row: &[u8]) {
         self.bytes += row.len() as u64;
-        self.kept.insert(address, Kept { expires, bytes: row.len() as u32, passed_to: None });
+        self.kept.insert(address, Kept { expires, bytes: row.len() as u32, passed_to: None, carrier: None });
+        self.dropped.remove(&address);
     }
 
     fn keep(&mut self, cx: &mut Context, address: Address, age: u8, row: &[u8]) {
@@ -173,13 +179,32 @@ impl Addenda {
     }
 
     /// A peer has taken a load, or had it already. That counts if it is an addendum, and the peer is a `hop` on its way.
-    pub fn note_peer_has(&mut self, load: Load, hop: impl FnOnce(DistrictId) -> Option<Hop>) {
+    pub fn note_peer_has(&mut self, peer: DeviceId, load: Load, hop: impl FnOnce(DistrictId) -> Option<Hop>) {
         if let Load::Addendum(address) = load
             && let Some((kept, hop)) = self.kept.get_mut(&address).zip(hop(address.to))
             && hop.outdoes(kept.passed_to)
         {
-            kept.passed_to = Some(hop.hours());
+            (kept.passed_to, kept.carrier) = (Some(hop.hours()), Some(peer));
         }
+    }
+
+    /// Stops counting on a peer for the addenda that it has dropped, or whose route no longer goes through it. Those that
+    /// have made way here are then wanted again.
+    pub fn stop_counting_on(&mut self, peer: DeviceId, mut has_failed: impl FnMut(Address) -> bool) {
+        self.kept.retain(|&address, kept| {
+            if kept.carrier == Some(peer) && has_failed(address) {
+                (kept.passed_to, kept.carrier) = (None, None);
+                self.dropped.extend((kept.bytes == 0).then_some((address, kept.expires)));
+                self.drops += u64::from(kept.bytes == 0);
+            }
+            kept.bytes > 0 || kept.passed_to.is_some()
+        });
+    }
+
+    /// Those that are wanted again, unless there are no more of them than when `seen` was last given.
+    pub fn dropped_since(&self, seen: &mut u64) -> impl Iterator<Item = Load> {
+        let has_news = std::mem::replace(seen, self.drops) != self.drops;
+        self.dropped.keys().take_while(move |_| has_news).map(|&address| Load::Addendum(address))
     }
 
     /// Those for the districts to which a peer is a `hop`. Several vehicles may share the few passes at a border, so a
@@ -213,17 +238,26 @@ impl Addenda {
         true
     }
 
-    /// Drops those that have expired. If room is `low`, those that a peer has taken go too, and on a full disk all do.
+    /// Drops those that have expired. If room is `low`, those that a peer has taken go too, and then as many of the others
+    /// as keep the disk full. Their givers still have them, and are told.
     pub fn tidy(&mut self, cx: &mut Context, budget: Budget, low: bool) {
-        let is_full = low && !budget.stays_below_full(0);
-        self.kept.retain(|&address, kept| {
-            let has_expired = kept.expires <= cx.now;
-            if kept.bytes > 0 && (has_expired || is_full || (low && kept.passed_to.is_some())) {
-                self.bytes -= u64::from(std::mem::take(&mut kept.bytes));
-                cx.disk.delete(Table::Answers, &key(address));
+        let (before, now) = (self.bytes, cx.now);
+        let is_done_with = |kept: &Kept| kept.expires <= now || (low && kept.passed_to.is_some());
+        let mut held = Vec::from_iter(self.kept.iter_mut().filter(|(_, it)| it.bytes > 0 && (low || is_done_with(it))));
+        held.sort_by_key(|(_, kept)| (!is_done_with(kept), kept.expires));
+        for (&address, kept) in held {
+            if !is_done_with(kept) {
+                if budget.after_freeing(before - self.bytes).stays_below_full(0) {
+                    break;
+                }
+                self.dropped.insert(address, kept.expires);
+                self.drops += 1;
             }
-            !has_expired && (kept.bytes > 0 || kept.passed_to.is_some())
-        });
+            self.bytes -= u64::from(std::mem::take(&mut kept.bytes));
+            cx.disk.delete(Table::Answers, &key(address));
+        }
+        self.kept.retain(|_, kept| kept.expires > now && (kept.bytes > 0 || kept.passed_to.is_some()));
+        self.dropped.retain(|_, expires| *expires > now);
     }
 
     /// Takes one from a peer, once there is room. A shelter of its district keeps the texts for good. Returns whether it

@@ -89,7 +89,7 @@ fn a_second_copy_for_a_carrier_that_is_no_nearer_waits_for_every_first_copy() {
     let ranks =
         |it: &crate::Replica| hops.map(|hop| it.addenda.offers(it.cx.now, |_| Some(hop)).next().unwrap().rank());
     let [first, ..] = ranks(trunk);
-    trunk.addenda.note_peer_has(load, |_| Some(hops[0]));
+    trunk.addenda.note_peer_has(Default::default(), load, |_| Some(hops[0]));
     assert_eq!(ranks(trunk).map(|rank| rank > first), [true, false, false, false]);
 }
 
@@ -132,6 +132,27 @@ fn a_peer_that_has_an_addendum_is_not_offered_it_at_every_pass() {
         was_offered
     });
     assert_eq!(offered, [true, false]);
+}
+
+#[test]
+fn a_carrier_that_is_only_just_full_drops_only_as_many_notes_as_it_must() {
+    let (mut bed, record) = noted();
+    for n in 0..5 {
+        bed.edit(ABROAD, record, json!({"set": {format!("note-{n}"): noise(10 + n, 3000)}}));
+        [FOREIGN_TRUCK, TRUNK].into_iter().for_each(|truck| bed.meet(truck, ABROAD));
+    }
+    let before = carried(&bed, TRUNK).len();
+    bed.shrink_disk(TRUNK, 1 << 20, 30);
+    let trunk = &mut bed.devices[TRUNK];
+    for n in 0_u32.. {
+        if !trunk.budget().stays_below_full(0) {
+            break;
+        }
+        trunk.cx.disk.put(floodline_disk::Table::Outbox, &(u32::MAX - n).to_be_bytes(), &[0; 100]);
+    }
+    let budget = trunk.budget();
+    trunk.addenda.tidy(&mut trunk.cx, budget, true);
+    assert_eq!((before, carried(&bed, TRUNK).len()), (6, 5));
 }
 
 #[test]

@@ -345,7 +345,8 @@ impl Replica {
     }
 
     /// Drops the answers that nobody is waiting for. Bodies may be read again, so only a vehicle drops
-    /// them, unless room is `low` or they were only passing through.
+    /// them, unless room is `low` or they were only passing through. While it has room, it keeps a fetched one until it has
+    /// a proof of custody.
     pub(crate) fn drop_answers(&mut self, low: bool) {
         let budget = self.budget();
         self.addenda.tidy(&mut self.cx, budget, low);
@@ -358,9 +359,15 @@ impl Replica {
                     .any(|it| it == self.me.device || is_worth_answering(&self.gossip, &self.membership, it))
         };
         self.answers.displaced.retain(is_awaited);
+        let may_be_last = |id| {
+            budget.fits(Use::Spare, 0)
+                && !self.pushes.has_label(id)
+                && self.bodies().lacks_custody_proof(Load::Body(id))
+        };
         let is_done_with = |load: &Load| match *load {
             Load::Body(_) if self.answers.is_in_memory(*load) => true,
-            Load::Body(id) => low || expired.contains(&id) || (self.me.role.is_vehicle() && !self.pushes.needs(id)),
+            Load::Body(id) if low || expired.contains(&id) => true,
+            Load::Body(id) => self.me.role.is_vehicle() && !self.pushes.needs(id) && !may_be_last(id),
             _ => true,
         };
         let release = |load: Load| match load {
@@ -440,12 +447,21 @@ mod tests {
     }
 
     #[test]
+    fn a_vehicle_that_has_room_keeps_a_fetched_text_until_it_is_custodied() {
+        keeps_a_fetched_text(false);
+    }
+
+    #[test]
     #[should_panic(expected = "it was dropped with no other holder known")]
-    fn known_bug_a_vehicle_keeps_a_fetched_text_until_it_is_custodied() {
+    fn known_bug_a_vehicle_that_is_short_of_room_keeps_a_fetched_text_until_it_is_custodied() {
+        keeps_a_fetched_text(true);
+    }
+
+    fn keeps_a_fetched_text(is_room_low: bool) {
         let (mut bed, id) = (Testbed::new(&[Role::Truck]), UpdateId::default());
         let truck = &mut bed.devices[0];
         truck.answers.put(&mut *truck.cx.disk, Load::Body(id), &[0; 100]);
-        truck.drop_answers(false);
+        truck.drop_answers(is_room_low);
         assert!(truck.answers.has_body(id), "it was dropped with no other holder known");
     }
 }

@@ -4,6 +4,7 @@
 //! copy at the hub cannot be let go before the bundle has left the camp, so the hub normally declines it. But members
 //! never link to a walker, and some never hear a vehicle. The hub is then the only way out.
 
+use floodline_disk::{Disk, Table};
 use floodline_fleet::{Claims, Role};
 
 use crate::custody::COPIES;
@@ -21,6 +22,15 @@ const LEFT_TO_VEHICLES_FOR: Millis = Millis(4 * STUCK_AFTER.0);
 /// The percentage of its disk that a hub leaves beyond the usual threshold, so that a backlog never makes it full. A full
 /// hub would hand over in the middle of the visit, and its successor would take the same bundles again.
 pub(crate) const HEADROOM: u64 = 4;
+
+/// The part of a phone's disk that another camp's backlog may take as writes that wait for their past.
+const WAITING_SHARE: u64 = 16;
+
+/// Whether a device declines a further copy of another camp's old write that it cannot place. It could not let go of that
+/// copy until the write's past had come. A walker that filled up with such copies would have no room to fetch that past.
+pub(crate) fn has_enough_waiting(role: Role, disk: &dyn Disk) -> bool {
+    role == Role::Handheld && disk.bytes(Table::Waiting) >= disk.capacity() / WAITING_SHARE
+}
 
 /// On what terms a hub takes a member's bundle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

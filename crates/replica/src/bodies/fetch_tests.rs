@@ -8,9 +8,10 @@ use serde_json::{Map, json};
 
 use crate::Millis;
 use crate::link::message::Load;
+use crate::storage::rows::encode;
 use crate::testbed::{Testbed, noise};
 
-/// A record whose summaries take about 5 KB for each edit.
+/// A record whose summaries take about 3 KB for each edit. Its values are long, and so are texts.
 fn roster(bed: &mut Testbed, shelter: usize, edits: usize) -> RecordId {
     let roster = bed.create(shelter, json!({"place": "Stadium"}));
     for edit in 0..edits {
@@ -90,14 +91,14 @@ fn answers_go_to_people_first_and_to_each_asker_in_turn() {
 }
 
 #[test]
-#[should_panic(expected = "[true, true, true, true, true, true]")]
-fn known_bug_a_sighting_whose_subject_is_over_the_stated_size_is_refused() {
-    let is_shown = [15, 20, 22, 24, 28, 45].map(fetch_a_sighting_about_a_roster);
-    assert!(matches!(is_shown, [true, .., false]), "{is_shown:?}");
+fn a_sighting_whose_subject_is_over_the_stated_size_is_refused() {
+    let outcomes = [15, 20, 22, 24, 28, 45, 46, 48, 70].map(fetch_a_sighting_about_a_roster);
+    assert!(outcomes.iter().all(|&(bytes, is_shown)| is_shown == (bytes < (1 << 20) / 8)), "{outcomes:?}");
+    assert!(matches!(outcomes, [(_, true), .., (_, false)]), "{outcomes:?}");
 }
 
-/// Returns whether it is shown. Otherwise it is refused.
-fn fetch_a_sighting_about_a_roster(edits: usize) -> bool {
+/// Returns the size of both records' summaries, and whether the sighting is shown. Otherwise it is refused.
+fn fetch_a_sighting_about_a_roster(edits: usize) -> (usize, bool) {
     let (mut bed, shelter, truck) = (Testbed::new(&[Shelter, Truck]), 0, 1);
     bed.devices[truck].cx.disk = Box::new(MemoryDisk::new(1 << 20));
     bed.restart(truck, false);
@@ -111,9 +112,12 @@ fn fetch_a_sighting_about_a_roster(edits: usize) -> bool {
     bed.ask(truck, Request::Fetch(sighting.record));
     bed.meet(truck, shelter);
     bed.skip(Millis::hours(1));
+    let holder = &bed.devices[shelter];
+    let size = |id| encode(&holder.log.index().get(&*holder.cx.disk, id).unwrap()).len();
+    let bytes = size(subject) + size(sighting.record);
     match bed.try_to_ask(truck, Request::Fetch(sighting.record)) {
-        Ok(Reply::Reading(Reading::Whole(_))) => true,
-        Err(Refusal::TooLarge(_)) => false,
+        Ok(Reply::Reading(Reading::Whole(_))) => (bytes, true),
+        Err(Refusal::TooLarge(_)) => (bytes, false),
         other => panic!("with {edits} edits, the fetch has not ended: {other:?}"),
     }
 }

@@ -10,7 +10,7 @@ use floodline_record::DeviceId;
 use crate::Millis;
 use crate::link::message::Load;
 
-/// A peer may drop its copies or lose its disk, so it is offered everything again this often.
+/// A peer may lose its disk, or drop a copy and fail to say so. So it is offered everything again this often.
 const TRUSTED_FOR: Millis = Millis::hours(72);
 
 #[derive(Default)]
@@ -23,6 +23,11 @@ impl PeerCopies {
 
     pub fn has(&self, peer: DeviceId, load: Load) -> bool {
         self.0.get(&peer).is_some_and(|(_, loads)| loads.contains(&load))
+    }
+
+    /// Returns whether the peer was known to have it.
+    pub fn forget(&mut self, peer: DeviceId, load: Load) -> bool {
+        self.0.get_mut(&peer).is_some_and(|(_, loads)| loads.remove(&load))
     }
 
     pub fn forget_old(&mut self, now: Millis) {

@@ -312,13 +312,13 @@ impl Replica {
         // summaries have gone, since a copy in transit abroad would never hear that it can be dropped.
         let has_summaries = |span| exchange.is_some_and(|exchange| exchange.peer_has(&self.log, span));
         let is_local = |span| is_home && exchange.is_none_or(|exchange| exchange.shares_segment(&self.log, span));
-        let is_adrift = |manifest: &Manifest| {
+        let is_adrift = |body_range, manifest: &Manifest| {
             let travels =
                 peer.bond != Bond::Camp || self.links.upstream == Some(id) || peer.reach.iter().nth(1).is_some();
-            self.districts.is_adrift(manifest, self.cx.now) && travels
+            self.districts.is_adrift(&self.stays, body_range, manifest, self.cx.now) && travels
         };
         let is_walker = self.hub.is_walker(id);
-        let may_want = |manifest: &Manifest| !only_reads || (is_walker && is_adrift(manifest));
+        let may_want = |body_range, manifest: &Manifest| !only_reads || (is_walker && is_adrift(body_range, manifest));
         let is_open = |body_range: BodyRange, manifest: &Manifest| {
             let is_its_business = || {
                 manifest.provenance == Provenance::Native
@@ -327,11 +327,16 @@ impl Replica {
             // A camp that cannot make three copies takes the help of any vehicle.
             let lacks_copies =
                 || is_its_business() && !self.gossip.holders_of(&self.membership, body_range).is_custodied();
-            let goes_abroad = || self.districts.exports(manifest, self.cx.now) || lacks_copies();
+            let is_its_turn = || self.districts.exports_to(peer) || is_adrift(body_range, manifest);
+            let goes_abroad = || {
+                (self.districts.exports(&self.stays, body_range, manifest, self.cx.now) || lacks_copies())
+                    && is_its_turn()
+            };
             let stays_here = is_home && self.districts.took_since_moving(manifest);
             // A phone whose log is stuck may be the only way on, and can carry the bundle and its segment in memory.
-            let can_take = || has_summaries(body_range.span) || (peer.role == Role::Handheld && is_adrift(manifest));
-            (!only_native || is_its_business() || is_adrift(manifest))
+            let can_take =
+                || has_summaries(body_range.span) || (peer.role == Role::Handheld && is_adrift(body_range, manifest));
+            (!only_native || is_its_business() || is_adrift(body_range, manifest))
                 && (is_local(body_range.span) || ((stays_here || goes_abroad()) && can_take()))
                 && !self.exchanges.has_offered(id, Load::Bundle(body_range))
         };
@@ -360,7 +365,9 @@ impl Replica {
             is_carrier: self.hub.is_carrier(id),
             departures: self.hub.departures(),
         };
-        for (body_range, manifest) in queue.take_outdated(&self.body_store, relation).filter(|(_, it)| may_want(it)) {
+        for (body_range, manifest) in
+            queue.take_outdated(&self.body_store, relation).filter(|&(at, it)| may_want(at, it))
+        {
             let known_lasting = body_range.lane == Lane::Remains || (manifest.is_lasting && !firms_up);
             let spreads = manifest.spreads(body_range)
                 && (peer.role != Role::Handheld || is_due_at(self.cx.now, &bridged, body_range, manifest));
@@ -404,7 +411,7 @@ impl Replica {
                     let urgency = encounter.urgency(&case, in_camp, self.body_store.is_set_back(manifest));
                     let urgency = match urgency.or(next_door) {
                         // A busy phone has no room for spare copies, but keeps some for what is passing through.
-                        None | Some(Urgency::Spare) if !case.holders.is_spread() && is_adrift(manifest) => {
+                        None | Some(Urgency::Spare) if !case.holders.is_spread() && is_adrift(body_range, manifest) => {
                             Some(Urgency::Spread)
                         }
                         urgency => urgency,

@@ -204,7 +204,8 @@ impl Repeating {
                     links.check_on_hub(cx);
                     let (next, must_dial) = self.call(cx, membership, hearing, address, call.count, &hub);
                     if must_dial {
-                        tunnels.dial_for_hub(cx, links, address);
+                        let callee = hearing.neighbours.get(&address).map(|heard| heard.beacon.device);
+                        tunnels.dial_for_hub(cx, links, address, callee);
                     }
                     next
                 }

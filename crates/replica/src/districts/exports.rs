@@ -4,17 +4,18 @@
 //! The foreign shelters' receipts stay in their own district. They come back along the bundle's path, because each holder
 //! names the bundles for which it awaits receipts, and its peers send the few notices that prove the most.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_fleet::{DistrictId, Role};
 
-use super::{Audience, Districts};
+use super::{Audience, Districts, Stays};
 use crate::Millis;
 use crate::bodies::{BodyStore, Manifest, Provenance};
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::{COPIES, Holders, Standing};
 use crate::gossip::state::{GossipState, NoticeKey};
-use crate::link::Peer;
+use crate::link::{Links, Peer};
 use crate::membership::Membership;
 
 /// A bundle that is not lasting after this long is taken to be cut off from its district's shelters. It is far above
@@ -30,6 +31,37 @@ fn age(manifest: &Manifest, now: Millis) -> Millis {
     Millis::hours(manifest.age(now).into())
 }
 
+/// What a headquarters goes by. It is in no district, and judges each bundle by the district that the bundle came from.
+#[derive(Default)]
+pub(super) struct Province {
+    /// The districts that are short of shelters.
+    short: BTreeSet<DistrictId>,
+    /// The districts that are not offered an export until it is adrift, since others have enough shelters online.
+    spared: BTreeSet<DistrictId>,
+}
+
+impl Province {
+    pub fn review(districts: &Districts, gossip: &GossipState, membership: &Membership, links: &Links) -> Self {
+        let all = || districts.divided_map().into_iter().flat_map(|map| map.numbered()).map(|(id, _)| id);
+        let mut online = BTreeMap::<_, usize>::new();
+        for peer in links.values().filter_map(|link| link.peer.as_ref()).filter(|it| it.role == Role::Shelter) {
+            peer.district.into_iter().for_each(|district| *online.entry(district).or_default() += 1);
+        }
+        let online = |district| online.get(&district).copied().unwrap_or(0);
+        let (mut spared, mut shelters) = (Vec::from_iter(all()), 0);
+        spared.sort_by_key(|&district| Reverse(online(district)));
+        spared.retain(|&district| {
+            let has_enough = shelters >= COPIES;
+            shelters += online(district);
+            has_enough
+        });
+        Self {
+            short: all().filter(|&it| is_short(gossip, membership, it)).collect(),
+            spared: spared.into_iter().collect(),
+        }
+    }
+}
+
 impl Districts {
     /// Whether this device's district has too few shelters, or has stopped sending it vehicles.
     pub fn needs_neighbours(&self, now: Millis) -> bool {
@@ -37,14 +69,20 @@ impl Districts {
     }
 
     /// Whether the district in which this device took a bundle cannot be counted on to make it lasting.
-    pub fn exports(&self, manifest: &Manifest, now: Millis) -> bool {
-        if self.is_headquarters() {
-            return manifest.provenance == Provenance::Native;
-        }
-        self.needs_neighbours(now)
-            || self.own().is_none()
-            || self.has_moved_with(manifest)
-            || age(manifest, now) >= STRANDED_AFTER
+    pub fn exports(&self, stays: &Stays, body_range: BodyRange, manifest: &Manifest, now: Millis) -> bool {
+        let lacks_shelters = if self.is_headquarters() {
+            let is_short = |home| self.province.short.contains(&home);
+            manifest.provenance == Provenance::Native || stays.home_of(body_range.span).is_some_and(is_short)
+        } else {
+            self.needs_neighbours(now) || self.own().is_none() || self.has_moved_with(manifest)
+        };
+        lacks_shelters || age(manifest, now) >= STRANDED_AFTER
+    }
+
+    /// Whether a peer is offered the exports that are not yet adrift. Each district that takes one floods it, so a
+    /// headquarters starts with as few as have three shelters online between them.
+    pub fn exports_to(&self, peer: &Peer) -> bool {
+        peer.district.is_none_or(|district| !self.province.spared.contains(&district))
     }
 
     fn has_moved_with(&self, manifest: &Manifest) -> bool {
@@ -59,8 +97,8 @@ impl Districts {
 
     /// Whether an export is offered to every peer that has room to spare. Scores fade within a few hand-overs and stay in
     /// their district, so they may show no way to another district's shelters.
-    pub fn is_adrift(&self, manifest: &Manifest, now: Millis) -> bool {
-        self.is_divided() && age(manifest, now) >= ADRIFT_AFTER && self.exports(manifest, now)
+    pub fn is_adrift(&self, stays: &Stays, body_range: BodyRange, manifest: &Manifest, now: Millis) -> bool {
+        self.is_divided() && age(manifest, now) >= ADRIFT_AFTER && self.exports(stays, body_range, manifest, now)
     }
 
     /// Whether a bundle that is meant for every shelter goes to the peer even when it is lasting.
@@ -97,7 +135,7 @@ pub(super) fn is_short(gossip: &GossipState, membership: &Membership, district: 
 
 /// The exported bundles that are not known to be settled, oldest first.
 pub(super) fn unsettled(
-    districts: &Districts,
+    (districts, stays): (&Districts, &Stays),
     gossip: &GossipState,
     membership: &Membership,
     body_store: &BodyStore,
@@ -107,7 +145,7 @@ pub(super) fn unsettled(
     for (&body_range, manifest) in
         body_store.bundles.iter().filter(|(body_range, it)| !it.is_lasting && body_range.lane != Lane::Remains)
     {
-        if districts.exports(manifest, now)
+        if districts.exports(stays, body_range, manifest, now)
             && Holders::sufficient(membership, gossip.holders(body_range)).standing() < Standing::Settled
         {
             body_ranges.push(body_range);
@@ -115,6 +153,22 @@ pub(super) fn unsettled(
     }
     body_ranges.sort_by_cached_key(|body_range| body_store.bundles[body_range].arrived);
     body_ranges
+}
+
+/// At most that many of the `writes`, which are in order, and others at each `turn`. The answer for one write is whole
+/// volumes of receipts, so each stream gets an equal share. A write that never settles then holds up no other.
+pub(super) fn sample(writes: &[BodyRange], most: usize, turn: usize) -> Vec<BodyRange> {
+    let mut streams = Vec::from_iter(writes.chunk_by(|a, b| (a.lane, a.span.stream) == (b.lane, b.span.stream)));
+    let count = streams.len().max(1);
+    streams.rotate_left(turn * most % count);
+    let share = (most / count).max(1);
+    let of_stream = |writes: &[BodyRange]| {
+        // Every other time, the sample starts with the stream's oldest write.
+        let (step, round) = (writes.len().div_ceil(share), turn / count.div_ceil(most));
+        let skipped = if round % 2 == 0 { 0 } else { (round / 2 + 1) % step };
+        Vec::from_iter(writes.iter().copied().skip(skipped).step_by(step))
+    };
+    streams.into_iter().take(most).flat_map(of_stream).collect()
 }
 
 /// The volumes of the few holders that prove as much about each of these bundles as all do.
@@ -127,4 +181,26 @@ pub(crate) fn proofs(gossip: &GossipState, membership: &Membership, body_ranges:
         pins.extend(volumes.filter(|(_, volume)| volume.touches(body_range)).map(|(pin, _)| pin));
     }
     pins
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_record::{DeviceId, Writer};
+
+    use super::*;
+    use crate::version::{Position, Stream};
+
+    #[test]
+    fn every_unsettled_write_is_asked_about_in_its_turn() {
+        let write = |device, n| {
+            let stream = Stream(Writer { device: DeviceId(device), incarnation: 0 });
+            BodyRange { lane: Lane::Creates, span: Position { stream, n }.into() }
+        };
+        for (streams, length) in [(0, 0), (1, 50), (3, 7), (16, 5), (21, 4)] {
+            let writes = Vec::from_iter((0..streams).flat_map(|device| (1..=length).map(move |n| write(device, n))));
+            let samples = Vec::from_iter((0..200).map(|turn| sample(&writes, 8, turn)));
+            assert!(samples.iter().all(|it| it.len() <= 8));
+            assert_eq!(BTreeSet::from_iter(samples.concat()).len(), writes.len(), "{streams} streams");
+        }
+    }
 }

@@ -63,6 +63,8 @@ pub(crate) struct Districts {
     learner: Learner,
     /// As of the last review, a district that it serves cannot make writes lasting by itself.
     is_short: bool,
+    /// Only a headquarters fills this in.
+    province: exports::Province,
 }
 
 impl Districts {
@@ -95,7 +97,14 @@ impl Districts {
     /// The last run cannot have gone on beyond `stopped_by`.
     pub fn open(disk: &dyn Disk, me: &Claims, membership: &Membership, stopped_by: Millis) -> Self {
         let (map, headquarters) = (membership.map.clone(), membership.headquarters().clone());
-        let mut districts = Self { me: me.clone(), map, headquarters, learner: Learner::default(), is_short: false };
+        let mut districts = Self {
+            me: me.clone(),
+            map,
+            headquarters,
+            learner: Learner::default(),
+            is_short: false,
+            province: Default::default(),
+        };
         if districts.is_divided() {
             districts.learner = disk.load(Table::State, LEARNER).unwrap_or_default();
             districts.start_from_map(stopped_by);

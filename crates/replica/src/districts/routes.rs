@@ -13,6 +13,8 @@ use super::Audience;
 use crate::Millis;
 
 const MINUTE: Millis = Millis::minutes(1);
+/// A chain that crosses a thin link or a headquarters counts as this much older, which is more than any road takes.
+const LINK_HANDICAP_MINUTES: u32 = 10 * 24 * 60;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Route {
@@ -23,6 +25,14 @@ struct Route {
 /// The routes that a device tells a peer of, at about six bytes a district.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Routes(BTreeMap<DistrictId, Route>);
+
+impl Routes {
+    /// For a link that may fail at any moment. Asks cross it anyway, and should also take the road if there is one.
+    pub fn into_last_resort(mut self) -> Self {
+        self.0.values_mut().for_each(|it| it.age_minutes = it.age_minutes.saturating_add(LINK_HANDICAP_MINUTES));
+        self
+    }
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct RouteTable {
@@ -56,13 +66,13 @@ impl RouteTable {
         }
     }
 
-    /// The two districts and those between them.
+    /// The two districts and those between them. While no route is known, as when only drives come, any may be between.
     pub fn audience(&self, own: Option<DistrictId>, other: DistrictId) -> Audience {
         if own == Some(other) {
             return Audience::District(other);
         }
-        let between = self.routes.0.get(&other).into_iter().flat_map(|route| route.via.iter().copied());
-        Audience::Across(between.chain(own).chain([other]).collect())
+        let Some(route) = self.routes.0.get(&other) else { return Audience::Fleet };
+        Audience::Across(route.via.iter().copied().chain(own).chain([other]).collect())
     }
 }
 
@@ -83,6 +93,7 @@ mod tests {
             tables[3].audience(district(3), DistrictId(0))
         };
         let across = |districts: &[u8]| Audience::Across(districts.iter().copied().map(DistrictId).collect());
+        assert_eq!(after(&[]), Audience::Fleet);
         assert_eq!(after(&[(0, 1, 1), (1, 2, 5), (2, 3, 9)]), across(&[0, 1, 2, 3]));
         assert_eq!(after(&[(0, 4, 10), (4, 3, 12)]), across(&[0, 3]));
         assert_eq!(after(&[(2, 3, 20)]), across(&[0, 3]), "that chain left earlier");

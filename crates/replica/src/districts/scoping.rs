@@ -18,7 +18,7 @@ use super::exports::{self, MAX_AWAITED};
 use super::origins::Origins;
 use super::receipt_requests::ReceiptRequests;
 use super::routes::{RouteTable, Routes};
-use super::{AskDetails, Audience, Audiences, Districts, Surroundings};
+use super::{AskDetails, Audience, Audiences, Districts, Stays, Surroundings};
 use crate::bodies::{Addenda, Answers, BodyStore, FetchRequests};
 use crate::context::Context;
 use crate::custody::Standing;
@@ -89,6 +89,10 @@ pub(crate) struct Scoping {
     pub completion: Completion,
     /// The bundles whose receipts may have to come from other districts.
     awaited: Vec<BodyRange>,
+    /// Some writes whose bundles are here, and that only a headquarters is asked about. It stops passing a bundle on once
+    /// any three shelters have it, even if they are in different districts, and this one cannot see that.
+    awaited_of_headquarters: Vec<BodyRange>,
+    reviews: usize,
     /// This device's district, and whether that was short of shelters, when it last listed its notices to all its peers.
     listed_as: Option<(Option<DistrictId>, bool)>,
 }
@@ -140,7 +144,9 @@ impl Scoping {
     }
 
     pub fn learn_routes(&mut self, cx: &mut Context, districts: &Districts, peer: &Peer, routes: Routes) {
-        self.routes.learn(routes, peer.district, districts.own(), cx.now);
+        // A phone may be in another district when it passes them on.
+        let own = districts.own().filter(|_| districts.me.role != Role::Handheld);
+        self.routes.learn(routes, peer.district, own, cx.now);
         cx.disk.save(Table::State, ROUTES, &self.routes);
     }
 
@@ -283,19 +289,25 @@ impl Scoping {
     pub fn review(
         &mut self,
         cx: &mut Context,
-        districts: &mut Districts,
-        gossip: &GossipState,
-        membership: &Membership,
+        (districts, stays): (&mut Districts, &Stays),
+        (gossip, membership): (&GossipState, &Membership),
+        links: &Links,
         body_store: &BodyStore,
         writes: impl Iterator<Item = BodyRange>,
     ) {
         districts.save(&mut *cx.disk);
         districts.is_short = membership.has_few_shelters()
             || districts.learner.served().any(|district| exports::is_short(gossip, membership, district));
-        self.awaited = exports::unsettled(districts, gossip, membership, body_store, cx.now);
+        if districts.is_headquarters() {
+            districts.province = exports::Province::review(districts, gossip, membership, links);
+        }
+        self.awaited = exports::unsettled((districts, stays), gossip, membership, body_store, cx.now);
         // At home the receipts usually come unasked. The answer for a few writes is whole volumes, which cover many more.
         let most = if districts.is_short || districts.own().is_none() { MAX_AWAITED } else { MAX_AWAITED_AT_HOME };
-        self.awaited.extend(writes.filter(|&body_range| !body_store.held().covers(body_range)).take(most));
+        let (held, elsewhere): (Vec<_>, Vec<_>) = writes.partition(|&body_range| body_store.held().covers(body_range));
+        self.reviews += 1;
+        self.awaited.extend(exports::sample(&elsewhere, most, self.reviews));
+        self.awaited_of_headquarters = exports::sample(&held, MAX_AWAITED_AT_HOME, self.reviews);
         self.receipt_requests.review(cx, |at| gossip.holders_of(membership, at).is_custodied());
         let askers = gossip.asks().keys().filter(|&&asker| !membership.is_revoked(asker));
         let wanted = askers.flat_map(|&asker| gossip.receipts_wanted(asker, districts.own()).take(MAX_AWAITED_AT_HOME));
@@ -339,11 +351,13 @@ impl Scoping {
         links: &mut Links,
         id: LinkId,
     ) {
+        let is_to_headquarters = links.peer(id).is_some_and(|peer| membership.is_headquarters(peer.device));
+        let held = self.awaited_of_headquarters.iter().filter(|_| is_to_headquarters);
+        let awaited = Vec::from_iter(held.chain(&self.awaited).copied().take(MAX_AWAITED));
         // A thin link carries no receipts.
-        if !self.awaited.is_empty() && links.class(id).is_none() {
-            let known =
-                exports::proofs(gossip, membership, &self.awaited).into_iter().map(|pin| (pin, gossip.version(pin)));
-            links.send(cx, id, SyncMessage::Unsettled(self.awaited.clone(), known.collect()));
+        if !awaited.is_empty() && links.class(id).is_none() {
+            let known = exports::proofs(gossip, membership, &awaited).into_iter().map(|pin| (pin, gossip.version(pin)));
+            links.send(cx, id, SyncMessage::Unsettled(awaited, known.collect()));
         }
     }
 }

@@ -59,6 +59,11 @@ impl Stays {
         }
     }
 
+    /// At a headquarters, the district that a segment came from.
+    pub(super) fn home_of(&self, span: Span) -> Option<DistrictId> {
+        self.homes.of(span)
+    }
+
     /// Follows the device's district. It is called in every poll.
     pub fn advance(&mut self, cx: &mut Context, Surroundings { log, districts, .. }: Surroundings) {
         if !districts.is_divided() {

@@ -18,7 +18,7 @@ use crate::custody::holdings::BodyRange;
 use crate::districts::Districts;
 use crate::gossip::state::GossipState;
 use crate::log::Log;
-use crate::membership::Membership;
+use crate::membership::{Membership, Site};
 use crate::version::{Position, Stream};
 
 /// What the overview is made from, besides the reports.
@@ -67,11 +67,14 @@ impl Encounters {
             let (latitude, longitude) = position.degrees();
             Coordinates { latitude, longitude }
         };
+        let servers =
+            Vec::from_iter(membership.headquarters().iter().filter_map(|(it, _)| membership.camp_served_by(it)));
         let describe = |camp: CampId| {
             let position = positions.get(camp).or_else(|| districts.map()?.camps.get(&camp)?.position);
             let (name, district) = (membership.camp_name(camp), districts.of_camp(camp));
             CampOverview {
                 district: district_name(districts, district),
+                is_headquarters: servers.contains(&camp) && !membership.shelter_sites().contains(&Site::Camp(camp)),
                 position: position.map(coordinates),
                 unconfirmed_position: unconfirmed.get(camp).map(coordinates),
                 news_age_s: news.get(&name).copied().flatten(),

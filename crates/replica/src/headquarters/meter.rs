@@ -49,7 +49,7 @@ impl Meter {
                 cx.disk.save(Table::State, KEY, day);
             }
         }
-        if let Some(day) = self.day.as_ref().filter(|_| self.is_half_spent()) {
+        if let Some(day) = &self.day {
             cx.timers.set(Timer::Duty, cx.now + (DAY - (now - day.began)));
         }
     }
@@ -58,9 +58,14 @@ impl Meter {
         self.day.as_ref().map_or(0, |day| day.spent)
     }
 
-    /// The second half is kept for names, and for the texts that somebody has asked for.
-    pub fn is_half_spent(&self) -> bool {
-        self.spent() >= self.budget / 2
+    /// What is left of the first half. The second is kept for names, and for the texts that somebody has asked for.
+    pub fn routine_bytes_left(&self) -> u64 {
+        (self.budget / 2).saturating_sub(self.spent())
+    }
+
+    /// A change of this many bytes is too small to pass on.
+    pub fn precision(&self) -> u64 {
+        self.budget / SAVES
     }
 
     pub fn is_spent(&self) -> bool {

@@ -19,7 +19,7 @@ pub(crate) use self::rounds::Rounds;
 use crate::camp::discovery::Hearing;
 use crate::camp::election;
 use crate::context::Context;
-use crate::link::{Link, Links};
+use crate::link::{Link, Links, Tunnels};
 use crate::membership::Membership;
 use crate::sync::Exchanges;
 use crate::thin::SealPace;
@@ -51,23 +51,37 @@ impl Dialling {
         Self { addresses: Vec::new(), meter: daily_budget.map(|budget| Meter::open(disk, budget)) }
     }
 
-    /// Charges the links to any headquarters, and tells the host where to look. Returns the links that must be closed, because
-    /// the budget is spent. It is called in every poll.
+    /// Charges what crosses between this device and any headquarters, on its own links and on those that it puts through for
+    /// its hub, and tells the host where to look. Returns the links that must be closed, because the budget is spent. It is
+    /// called in every poll.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         (me, membership): (DeviceId, &Membership),
         hearing: &mut Hearing,
-        links: &Links,
+        (links, tunnels): (&mut Links, &mut Tunnels),
         exchanges: &mut Exchanges,
     ) -> Vec<LinkId> {
-        let mut metered = Vec::new();
+        // A link's limit is the count of its bytes beyond which only news may cross.
+        let (mut metered, mut limits) = (Vec::new(), tunnels.limits());
         if let Some(meter) = self.meter.as_mut().filter(|_| !membership.headquarters().is_empty()) {
             let is_metered = |link: &Link| link.certified.is_some_and(|(device, _)| membership.is_headquarters(device));
             metered.extend(links.iter().filter(|(_, it)| is_metered(it)).map(|(&id, it)| (id, it.sent + it.received)));
+            let calls = tunnels.calls().filter(|&(_, callee, _)| membership.is_headquarters(callee));
+            metered.extend(calls.map(|(id, _, bytes)| (id, bytes)));
             meter.charge(cx, &metered);
-            for (id, _) in &metered {
-                exchanges.get_mut(id).into_iter().for_each(|it| it.set_thrifty(meter.is_half_spent()));
+            for &(id, bytes) in &metered {
+                let limit = bytes + meter.routine_bytes_left() / metered.len() as u64;
+                if meter.is_spent() {
+                    tunnels.close_pipe(cx, links, id);
+                } else if !tunnels.limit_pipe(cx, links, id, limit, meter.precision()) {
+                    limits.entry(id).and_modify(|it| *it = limit.min(*it)).or_insert(limit);
+                }
+            }
+        }
+        for (id, limit) in limits {
+            if let Some((link, exchange)) = links.get(&id).zip(exchanges.get_mut(&id)) {
+                exchange.set_allowance(limit.saturating_sub(link.sent + link.received));
             }
         }
         let is_spent = self.meter.as_ref().is_some_and(Meter::is_spent);

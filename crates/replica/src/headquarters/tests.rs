@@ -99,6 +99,77 @@ fn half_of_a_budget_is_kept_for_names_and_a_restart_does_not_renew_it() {
     assert!(is_linked(&bed) && bed.devices[NORTH].dialling.addresses == ["base:7351"]);
 }
 
+fn create_a_backlog(bed: &mut Testbed, device: usize) -> Vec<RecordId> {
+    let create = |n| {
+        let record = bed.create(device, json!({"text": noise(n, 20_000)}));
+        bed.devices[device].seal_all();
+        record
+    };
+    (0..60).map(create).collect()
+}
+
+#[test]
+fn a_backlog_of_texts_takes_only_the_first_half_of_each_days_budget_in_either_direction() {
+    const BUDGET: u64 = 400_000;
+    for writer in [NORTH, BASE] {
+        let mut bed = two_shelters_and_a_headquarters();
+        let backlog = create_a_backlog(&mut bed, writer);
+        let crossed = |bed: &Testbed| backlog.iter().filter(|&&it| has_text(bed, NORTH + BASE - writer, it)).count();
+        set_budget(&mut bed, NORTH, BUDGET);
+        let contact = bed.connect(NORTH, BASE);
+        bed.run(contact, Millis::minutes(1), |_| false);
+        let (link, first_day) = (&bed.devices[NORTH].links[&contact.0[0].1], crossed(&bed));
+        assert!((BUDGET * 4 / 10..BUDGET * 6 / 10).contains(&(link.sent + link.received)), "{first_day} texts");
+        let news = bed.create(BASE, json!({"name": "Grace Achebe"}));
+        bed.run(contact, Millis::minutes(1), |_| false);
+        assert!(bed.devices[NORTH].log.heads().has(news));
+        bed.skip(Millis::hours(24));
+        bed.run(contact, Millis::minutes(1), |_| false);
+        assert!((first_day + 10..first_day + 16).contains(&crossed(&bed)), "{first_day}, then {}", crossed(&bed));
+    }
+}
+
+#[test]
+fn a_phone_that_puts_its_hub_through_keeps_to_its_own_budget() {
+    const BUDGET: u64 = 200_000;
+    const PHONE: usize = 1;
+    let mut key = Authority::found("valley", Timestamp(0), [255; 32]);
+    let cast = [(Role::Shelter, "north"), (Role::Handheld, "north"), (Role::Shelter, "base")].into_iter().zip(0..);
+    let mut enrolments = key.enrol(cast.map(|((role, camp), n)| Applicant {
+        name: format!("device-{n}"),
+        role,
+        camp: Some(camp.into()),
+        seed: [n; 32],
+    }));
+    key.list_headquarters(enrolments[BASE].certificate.claims.device, vec!["base:7351".into()], 0);
+    key.bring_up_to_date(&mut enrolments);
+    let mut bed = Testbed::of(enrolments);
+    create_a_backlog(&mut bed, NORTH);
+    set_budget(&mut bed, PHONE, BUDGET);
+    bed.apart.push([NORTH as u64, BASE as u64]);
+    bed.gather();
+    bed.wait(Millis::minutes(3));
+    let paid_for = |bed: &Testbed| bed.devices[BASE].links.values().map(|it| it.sent + it.received).sum::<u64>();
+    assert!((BUDGET * 4 / 10..BUDGET * 6 / 10).contains(&paid_for(&bed)), "{}", paid_for(&bed));
+
+    let news = bed.create(NORTH, json!({"name": "Grace Achebe"}));
+    bed.wait(Millis::minutes(1));
+    assert!(bed.devices[BASE].log.heads().has(news));
+    for n in 0..80 {
+        bed.create(NORTH, (0..100).map(|field| (format!("f{field}"), noise(100 * n + field, 36))).collect());
+    }
+    bed.wait(Millis::minutes(3));
+    assert!(bed.devices[PHONE].dialling.addresses.is_empty(), "{}", paid_for(&bed));
+    assert!(bed.devices[BASE].links.is_empty());
+}
+
+#[test]
+fn a_headquarters_is_no_place_for_a_vehicle() {
+    let mut bed = two_shelters_and_a_headquarters();
+    let Reply::Overview(overview) = bed.ask(NORTH, Request::Overview) else { panic!("not an overview") };
+    assert_eq!(Vec::from_iter(overview.places().map(|it| &it.name)), ["camp-0", "camp-1"]);
+}
+
 /// The first two shelters have just sealed, and have each written again. Their links are too new to take second copies of
 /// writes, which a headquarters would place itself.
 fn two_busy_shelters_of_a_large_fleet() -> Testbed {

@@ -6,11 +6,13 @@ use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
 use super::whole_copies;
+use crate::bodies::camp_backlog::has_enough_waiting;
 use crate::camp::discovery::Hearing;
 use crate::context::Context;
 use crate::custody::copies::{Candidate, Copying, FRESH_FOR, LONGEST_PAUSE, Progress, Rank, Unpledged, Wanted};
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::{COPIES, Standing};
+use crate::hub::intake::can_place_now;
 use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Bond};
 use crate::link::{LOCAL, Link, Links, PONG_WITHIN, Shared};
@@ -112,6 +114,14 @@ impl Replica {
                 let has_it = match position.filter(|_| is_from_hub) {
                     Some(position) => {
                         self.hold_placed(*handed, position, if is_urgent { Use::FreshCopy } else { Use::Carry })
+                    }
+                    None if is_far
+                        && !is_urgent
+                        && !can_place_now(&self.duty, &self.log, &handed)
+                        && !self.waiting.has_unplaced(id)
+                        && has_enough_waiting(self.me.role, &*self.cx.disk) =>
+                    {
+                        Ok(false)
                     }
                     None => self.take_handed(from, *handed),
                 };

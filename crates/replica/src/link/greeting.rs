@@ -142,11 +142,10 @@ impl Replica {
             self.send(id, Message::Received(0));
         }
         // A member may become the hub, and have to ask before it has met a vehicle.
-        if self.districts.is_divided()
-            && !is_via_headquarters
-            && (bond == Bond::Far || (bond == Bond::Camp && !dialled))
-        {
-            self.send(id, Message::Routes(self.scoping.routes(&self.districts, self.cx.now)));
+        if self.districts.is_divided() && (matches!(bond, Bond::Far | Bond::Thin) || (bond == Bond::Camp && !dialled)) {
+            let routes = self.scoping.routes(&self.districts, self.cx.now);
+            let is_by_road = !is_via_headquarters && bond != Bond::Thin;
+            self.send(id, Message::Routes(if is_by_road { routes } else { routes.into_last_resort() }));
         }
     }
 
@@ -245,6 +244,18 @@ impl Replica {
         self.cx.timers.cancel(Timer::Unanswered(id));
         election::reconsider(&mut self.cx);
         self.note_encounter(id);
+        // A phone that is nobody's hub may have come from another camp.
+        let is_visiting = (bond == Bond::Camp && dialled) || (bond == Bond::Far && !self.hub.has_members());
+        let is_a_camp = !role.is_vehicle() && !self.membership.is_headquarters(device);
+        if let Some(camp) =
+            self.membership.camp_of(device).filter(|_| self.me.role == Role::Handheld && is_visiting && is_a_camp)
+        {
+            let budget = self.budget();
+            self.pushes.note_arrival(&mut self.cx, budget, camp);
+            if bond == Bond::Camp && self.districts.is_divided() && self.pushes.is_walker(self.cx.now) {
+                self.send(id, Message::Routes(self.scoping.routes(&self.districts, self.cx.now)));
+            }
+        }
         match (bond, dialled) {
             (Bond::Camp, true) => self.attach(Some(id)),
             (Bond::Camp, false) => self.admit_member(id, holds_data, room, free_mb),

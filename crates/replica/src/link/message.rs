@@ -249,7 +249,7 @@ pub(crate) enum SyncMessage {
     Got(Load),
     /// Offer again what I declined.
     OfferAfresh,
-    /// It was offered, but I no longer have it.
+    /// It was offered, but I no longer have it. Or it is an addendum that you know me to have had, and I want it again.
     Withdrawn(Load),
     /// My hub cannot bring my cache up to date. Do it once, if you can.
     Stale(Box<RefreshRequest>),
@@ -403,6 +403,11 @@ impl Offer {
     /// Whether it earns no receipt, and nobody is waiting for it.
     pub fn is_unhurried(&self) -> bool {
         self.urgency == Urgency::Completion || matches!(self.load, Load::Addendum(_))
+    }
+
+    /// Whether it answers an ask that somebody is waiting on. A metered link keeps half of its budget for those and for news.
+    pub fn is_awaited(&self) -> bool {
+        matches!(self.load, Load::Body(_) | Load::Report(..)) && !self.is_unhurried()
     }
 
     /// Lowest first. On the way to lasting, age makes up for urgency, so that a backlog leaves no bundle behind.

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use super::message::{Bond, Message};
@@ -16,7 +17,7 @@ use super::{FRAME_BYTES, Link, Links, MAX_QUEUED_BYTES};
 use crate::camp::election;
 use crate::context::Context;
 use crate::link::fault::Fault;
-use crate::{Action, Address, LinkId, Replica};
+use crate::{Action, Address, LinkId, Replica, Wire};
 
 /// Half a second of the radio. More would only queue at the repeater, ahead of whatever is more urgent.
 const WINDOW_BYTES: u64 = 128 << 10;
@@ -39,6 +40,8 @@ pub(crate) enum Tunnel {
     Dialled(LinkId),
     Bytes(LinkId, #[serde(with = "serde_bytes")] Vec<u8>),
     Closed(LinkId),
+    /// The repeater pays for this pipe. Once this many bytes have crossed it, the rest of its budget is kept for news.
+    Metered(LinkId, u64),
 }
 
 #[derive(Default)]
@@ -48,6 +51,12 @@ struct Pipe {
     from_hub: VecDeque<u8>,
     /// All that has come from the hub.
     answered: u64,
+    /// All that has come from the other end.
+    received: u64,
+    /// The device whose beacon was dialled.
+    callee: Option<DeviceId>,
+    /// What the hub was last told in `Tunnel::Metered`.
+    limit: Option<u64>,
 }
 
 #[derive(Default)]
@@ -56,6 +65,8 @@ pub(crate) struct Tunnels {
     pipes: BTreeMap<LinkId, Pipe>,
     /// On a hub: the link that each repeater's pipe makes, by the repeater's link and its number for the pipe.
     links: BTreeMap<(LinkId, LinkId), LinkId>,
+    /// On a hub: the last `Tunnel::Metered` for each of those links that has had one.
+    limits: BTreeMap<LinkId, u64>,
 }
 
 /// How much of a relayed link's bytes each end has acknowledged.
@@ -115,7 +126,7 @@ impl Tunnels {
         election::reconsider(cx);
     }
 
-    fn close_pipe(&mut self, cx: &mut Context, links: &mut Links, id: LinkId) {
+    pub(crate) fn close_pipe(&mut self, cx: &mut Context, links: &mut Links, id: LinkId) {
         if self.pipes.contains_key(&id) {
             cx.actions.push(Action::Close(id));
             self.forget_pipe(cx, links, id);
@@ -151,17 +162,53 @@ impl Tunnels {
         self.open_pipe(cx, links, None)
     }
 
-    pub(crate) fn dial_for_hub(&mut self, cx: &mut Context, links: &mut Links, address: Address) {
+    pub(crate) fn dial_for_hub(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+        address: Address,
+        callee: Option<DeviceId>,
+    ) {
         if self.pipes.values().all(|pipe| pipe.dialled != Some(address)) {
             let link = self.open_pipe(cx, links, Some(address));
+            self.pipes.entry(link).and_modify(|pipe| pipe.callee = callee);
             cx.actions.push(Action::Dial { link, address });
         }
+    }
+
+    /// The pipes that this device has dialled, each with the device that it called and the bytes that have crossed.
+    pub(crate) fn calls(&self) -> impl Iterator<Item = (LinkId, DeviceId, u64)> {
+        self.pipes.iter().filter_map(|(&id, pipe)| Some((id, pipe.callee?, pipe.answered + pipe.received)))
+    }
+
+    /// Tells the hub a pipe's limit, unless that is within `slack` of what it was last told. Returns whether it is a pipe.
+    pub(crate) fn limit_pipe(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+        id: LinkId,
+        limit: u64,
+        slack: u64,
+    ) -> bool {
+        let Some(pipe) = self.pipes.get_mut(&id) else { return false };
+        let is_understood = links.upstream.and_then(|hub| links.get(&hub)).is_some_and(|it| it.wire() >= Wire(19));
+        if is_understood && pipe.limit.is_none_or(|told| told.abs_diff(limit) > slack) {
+            pipe.limit = Some(limit);
+            links.tell_hub_of_pipe(cx, Tunnel::Metered(id, limit));
+        }
+        true
+    }
+
+    /// On a hub, the limits that repeaters have set on its links.
+    pub(crate) fn limits(&self) -> BTreeMap<LinkId, u64> {
+        self.limits.clone()
     }
 
     /// Returns whether it is a pipe.
     pub(super) fn pipe_to_hub(&mut self, cx: &mut Context, links: &mut Links, id: LinkId, bytes: &[u8]) -> bool {
         let Some(pipe) = self.pipes.get_mut(&id) else { return false };
         pipe.to_hub.extend(bytes);
+        pipe.received += bytes.len() as u64;
         if let Some((hub, link)) = links.upstream.and_then(|hub| Some((hub, links.get_mut(&hub)?))) {
             link.note_ready(id);
             links.sendable.insert(hub);
@@ -181,7 +228,7 @@ impl Tunnels {
                 }
             }
             Tunnel::Closed(id) => self.close_pipe(cx, links, id),
-            Tunnel::Accepted(_) | Tunnel::Dialled(_) => return Err(Fault::OutOfTurn),
+            Tunnel::Accepted(_) | Tunnel::Dialled(_) | Tunnel::Metered(..) => return Err(Fault::OutOfTurn),
         }
         Ok(())
     }
@@ -256,6 +303,9 @@ impl Replica {
                     self.forget_link(id);
                 }
             }
+            Tunnel::Metered(pipe, limit) => {
+                self.tunnels.limits.extend(self.tunnels.links.get(&(from, pipe)).map(|&id| (id, limit)));
+            }
         }
         Ok(())
     }
@@ -275,6 +325,7 @@ impl Replica {
     pub(super) fn end_tunnels(&mut self, id: LinkId, link: &Link) {
         if let Some(tunnel) = link.tunnel {
             self.tunnels.links.remove(&tunnel);
+            self.tunnels.limits.remove(&id);
         }
         self.tunnels.through(id).collect::<Vec<_>>().into_iter().for_each(|carried| self.forget_link(carried));
     }

@@ -3,6 +3,7 @@
 //! A contact can end at any byte. Asks and their answers are small, and go first. Then summaries, then receipts,
 //! then bodies. `next_bulk` has that order, and the little that may jump it in an overloaded valley.
 
+mod allowance;
 mod annexes;
 mod blocked;
 mod bodies;
@@ -34,6 +35,7 @@ use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::UpdateId;
 
+pub(crate) use self::allowance::Allowance;
 use self::annexes::Annexes;
 use self::blocked::Unblocking;
 use self::bodies::Loading;
@@ -237,10 +239,12 @@ impl Exchange {
         self.bond == Bond::Thin || (self.is_via_headquarters && self.peer_drained)
     }
 
-    pub fn set_thrifty(&mut self, is_thrifty: bool) {
-        if std::mem::replace(&mut self.is_thrifty, is_thrifty) != is_thrifty {
+    /// The link is metered, and this many more bytes may cross before the rest of the budget is kept for news.
+    pub fn set_allowance(&mut self, bytes: u64) {
+        if std::mem::replace(&mut self.is_thrifty, bytes == 0) != self.is_thrifty {
             self.loading.start_afresh();
         }
+        self.loading.set_allowance(bytes.saturating_sub(self.outgoing.as_ref().map_or(0, Outgoing::bytes_left) as u64));
     }
 
     pub fn is_paused(&self) -> bool {
@@ -801,8 +805,9 @@ impl Replica {
                 let peer = self.links.peer(id).ok_or(Fault::OutOfTurn)?;
                 for load in exchange.loading.take_want(&wanted, &had)? {
                     self.peer_copies.note(self.cx.now, peer.device, load);
-                    self.addenda
-                        .note_peer_has(load, |to| self.pushes.hop_to(to, peer, Some(&exchange.loading.pushing)));
+                    self.addenda.note_peer_has(peer.device, load, |to| {
+                        self.pushes.hop_to(to, peer, Some(&exchange.loading.pushing))
+                    });
                 }
             }
             SyncMessage::WantSegments(spans) => exchange.loading.enclose(&self.log, &self.memory_relay, &spans)?,
@@ -857,7 +862,15 @@ impl Replica {
             SyncMessage::Receipt(receipt) => {
                 self.hub.take_far_receipt(&self.membership, &self.exchanges, id, receipt)?
             }
-            SyncMessage::Withdrawn(load) => exchange.loading.stop_expecting(load),
+            SyncMessage::Withdrawn(load) => {
+                exchange.loading.stop_expecting(load);
+                if let (Load::Addendum(address), Some(peer)) = (load, self.links.peer(id))
+                    && self.peer_copies.forget(peer.device, load)
+                {
+                    self.addenda.stop_counting_on(peer.device, |it| it == address);
+                    exchange.loading.offer_again(load);
+                }
+            }
         }
         if let Some(source) = self.links.peer(id).map(|peer| peer.device).filter(|_| is_time_to_ask)
             && self.exchanges.get(&id).is_some_and(|exchange| exchange.is_on_route)

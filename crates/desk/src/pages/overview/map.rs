@@ -122,7 +122,7 @@ pub fn drawn_at(camp: &CampOverview) -> Option<Coordinates> {
 
 pub fn of_traffic(overview: &Overview) -> Markup {
     let is_drawn = |camp: &&CampOverview| overview.camps.len() <= MAX_CAMPS || camp.district == overview.district;
-    let camps = || overview.camps.iter().filter(is_drawn);
+    let camps = || overview.places().filter(is_drawn);
     let Some(map) = Projection::new(camps().map(|camp| (&camp.name, drawn_at(camp)))) else { return html! {} };
     let at = |camp: &str| map.points.get(camp).copied();
     let legs = legs(overview);

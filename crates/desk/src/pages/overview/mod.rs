@@ -64,7 +64,7 @@ fn framed(visit: &Visit, body: Markup) -> Page {
 
 async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let overview = visit.device.overview().await?;
-    let unplaced = overview.camps.iter().filter(|camp| map::drawn_at(camp).is_none()).count();
+    let unplaced = overview.places().filter(|camp| map::drawn_at(camp).is_none()).count();
     let body = html! {
         @if !is_shelter(&visit) { p.notice { (say!("overview.only_at_a_shelter")) } }
         (alarms::notices(&overview))
@@ -100,7 +100,7 @@ fn may_locate(visit: &Visit) -> bool {
 }
 
 fn position_form(overview: &Overview) -> Markup {
-    let mut camps = Vec::from_iter(&overview.camps);
+    let mut camps = Vec::from_iter(overview.places());
     camps.sort_by_key(|camp| camp.position.is_some());
     html! {
         section.card.sheet {

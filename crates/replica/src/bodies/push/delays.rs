@@ -137,7 +137,21 @@ impl Delays {
     /// Forgets every route if the device has changed district, as a phone does by being taken there.
     pub fn forget_unless_in(&mut self, district: Option<DistrictId>) {
         if self.district != district {
-            self.hours.clear();
+            self.forget();
+        }
+    }
+
+    pub fn forget(&mut self) {
+        self.hours.clear();
+    }
+
+    /// A walker keeps its routes when it changes district, and is itself the way back.
+    pub fn walk_into(&mut self, district: Option<DistrictId>, now: Millis) {
+        let before = self.district;
+        self.age(now, district);
+        if let Some(left) = before.filter(|_| before != district) {
+            self.hours.insert(Goal::District(left), HOURS_PER_HAND_OVER);
+            self.sources.0.get_or_insert_default().next_hops.remove(&left);
         }
     }
 
@@ -189,6 +203,19 @@ impl Delays {
         let goal = Goal::District(district);
         let own = self.hours.get(&goal).map_or(u8::MAX, |hours| hours.round() as u8);
         peer.0.get(&goal).copied().filter(|&theirs| self.district != Some(district) && theirs < own)
+    }
+
+    /// Whether this device is outside a district, and expects to reach it sooner than a peer does.
+    pub fn is_nearer_than(&self, peer: &Advert, district: DistrictId) -> bool {
+        let goal = Goal::District(district);
+        let is_sooner = |own: &f32| peer.0.get(&goal).is_none_or(|&theirs| (own.round() as u8) < theirs);
+        self.district != Some(district) && self.hours.get(&goal).is_some_and(is_sooner)
+    }
+
+    /// Whether a peer expects to reach some camp, other than this one, sooner than this device does.
+    pub fn has_nearer_camp(&self, peer: &Advert) -> bool {
+        let is_sooner = |goal, theirs| self.hours.get(goal).is_none_or(|own| theirs < own.round() as u8);
+        peer.0.iter().any(|(goal, &theirs)| matches!(goal, Goal::Camp(_)) && is_sooner(goal, theirs))
     }
 
     /// Whether this device is outside a district, and more than one carrier away from it. Nearer than that, every carrier

@@ -27,6 +27,7 @@ use crate::link::message::{Bond, Load, Offer, Urgency};
 use crate::log::Checkpoints;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{decode, encode};
+use crate::sync::Allowance;
 use crate::version::Position;
 
 /// An offer is closed at this many labels, or bytes of bodies. A cut contact wastes the batch that was on its way.
@@ -146,6 +147,9 @@ pub(crate) struct PushLink {
     inbox: VecDeque<PushMessage>,
     advertised: Option<Millis>,
     pub(super) peer_delays: Option<Advert>,
+    /// The peer is a member of this hub, and has said that it walks between camps.
+    pub(super) is_with_a_walker: bool,
+    pub is_to_own_hub: bool,
     /// The labels that have yet to be offered, by priority. It has all that had been added up to `queued_through`.
     queue: BinaryHeap<(i16, UpdateId, CampId)>,
     queued_through: u64,
@@ -213,6 +217,17 @@ impl PushLink {
         pressing.map(|(&number, batch)| u64::from(batch.offer(number).bytes)).sum()
     }
 
+    /// The bytes in both directions that have been offered or agreed, and have not crossed.
+    pub fn agreed_bytes(&self) -> u64 {
+        let batches = self.outgoing.values().chain(self.incoming.values()).chain(&self.unanswered);
+        batches.flat_map(|batch| &batch.labels).map(|it| u64::from(it.bytes())).sum()
+    }
+
+    /// Whether the peer has told delays that have yet to be learnt from.
+    pub fn has_new_delays(&self) -> bool {
+        self.inbox.iter().any(|message| matches!(message, PushMessage::Delays(_)))
+    }
+
     fn is_advert_due(&self, now: Millis) -> bool {
         self.advertised.is_none_or(|then| now - then >= ADVERTISE_EVERY)
     }
@@ -242,23 +257,41 @@ impl Pushes {
     }
 
     /// Acts on what the peer has said, and returns what to say to it.
-    pub fn advance(&mut self, parts: &mut Parts, link: &mut PushLink, peer: &Peer, phase: Phase) -> Vec<PushMessage> {
+    pub fn advance(
+        &mut self,
+        parts: &mut Parts,
+        (link, metered): (&mut PushLink, &mut Allowance),
+        peer: &Peer,
+        phase: Phase,
+    ) -> Vec<PushMessage> {
         let mut messages = Vec::new();
         if link.is_advert_due(parts.cx.now) {
             link.advertised = Some(parts.cx.now);
-            if peer.bond == Bond::Far && self.policy != PushPolicy::Off {
+            let has_walked = link.is_to_own_hub && self.walks.are_recent(parts.cx.now);
+            if self.policy != PushPolicy::Off && (peer.bond == Bond::Far || has_walked) {
+                if has_walked && !self.is_walker(parts.cx.now) {
+                    self.delays.forget();
+                }
                 messages.push(PushMessage::Delays(self.advert(parts)));
-            } else if peer.role == Role::Shelter {
+            }
+            if peer.bond != Bond::Far && peer.role == Role::Shelter {
                 // A shelter that is not its camp's hub carries nothing, but takes delivery.
-                link.peer_delays = Some(Advert::default());
+                link.peer_delays.get_or_insert_default();
             }
         }
         while let Some(message) = link.inbox.pop_front() {
             match message {
-                PushMessage::Delays(advert) => link.peer_delays = Some(self.learn(parts, peer, &advert)),
+                PushMessage::Delays(advert) => {
+                    if peer.bond == Bond::Camp {
+                        link.is_with_a_walker = !link.is_to_own_hub;
+                        messages.extend(link.is_with_a_walker.then(|| PushMessage::Delays(self.advert(parts))));
+                        (link.queued_through, link.queue) = Default::default();
+                    }
+                    link.peer_delays = Some(self.learn(parts, peer, &advert));
+                }
                 PushMessage::Offer { batch: number, is_pressing, labels } => {
                     let expected = link.expected().map(|it| u64::from(it.bytes)).sum();
-                    let (replies, labels) = self.reply(parts, labels, expected);
+                    let (replies, labels) = self.reply(parts, labels, expected, metered);
                     messages.push(PushMessage::Replies(replies));
                     if !labels.is_empty() {
                         link.incoming.insert(number, Batch { is_pressing, labels });
@@ -268,7 +301,7 @@ impl Pushes {
             }
         }
         self.queue_changes(parts, link, peer);
-        messages.extend(self.next_offer(parts, link, phase));
+        messages.extend(self.next_offer(parts, link, metered, phase));
         messages
     }
 
@@ -286,17 +319,15 @@ impl Pushes {
             {
                 let priority = if peer_camp == Some(label.camp) {
                     Some(i16::MAX - i16::from(label.doubt))
-                } else if peer.bond == Bond::Far {
+                } else if peer.bond == Bond::Far || link.is_with_a_walker || link.is_to_own_hub {
                     let is_random = matches!(self.policy, PushPolicy::Random { .. });
                     let [own_delay, peer_delay] = *delays.entry(label.camp).or_insert_with(|| {
                         [&own, theirs].map(|it| it.delay(label.camp, parts.districts.of_camp(label.camp)))
                     });
-                    self.policy.priority(&Choice {
-                        label,
-                        own_delay,
-                        peer_delay,
-                        draw: if is_random { (parts.cx.rng.next_u32() % 100) as u8 } else { 0 },
-                    })
+                    let draw = if is_random { (parts.cx.rng.next_u32() % 100) as u8 } else { 0 };
+                    // A phone has no room for copies that only might help, and its hub would hand them back.
+                    let may_help = peer.bond == Bond::Far || peer_delay < own_delay;
+                    self.policy.priority(&Choice { label, own_delay, peer_delay, draw }).filter(|_| may_help)
                 } else {
                     None
                 };
@@ -307,7 +338,13 @@ impl Pushes {
         link.queued_through = self.labels.last_change();
     }
 
-    fn next_offer(&self, parts: &Parts, link: &mut PushLink, phase: Phase) -> Option<PushMessage> {
+    fn next_offer(
+        &self,
+        parts: &Parts,
+        link: &mut PushLink,
+        metered: &mut Allowance,
+        phase: Phase,
+    ) -> Option<PushMessage> {
         let (mut labels, mut listed, mut bytes, mut is_pressing) = (Vec::new(), BTreeSet::new(), 0, false);
         let most_labels = BATCH_LABELS * phase.scale() as usize;
         while link.may_offer(phase) && labels.len() < most_labels && bytes < link.allowance(phase) {
@@ -323,6 +360,7 @@ impl Pushes {
                 && let Some(size) = parts.answers.body_bytes(id)
                 && hours_left > 0
                 && listed.insert((id, camp))
+                && metered.take(size)
             {
                 let theirs = link.peer_delays.as_ref()?.delay(camp, parts.districts.of_camp(camp));
                 let (best_delay, blocks) =
@@ -349,7 +387,13 @@ impl Pushes {
     }
 
     /// Returns the replies to an offer, and the labels whose bodies are wanted on top of the bytes that are `expected`.
-    fn reply(&mut self, parts: &mut Parts, offer: Vec<Offered>, mut expected: u64) -> (Vec<Reply>, Vec<Offered>) {
+    fn reply(
+        &mut self,
+        parts: &mut Parts,
+        offer: Vec<Offered>,
+        mut expected: u64,
+        metered: &mut Allowance,
+    ) -> (Vec<Reply>, Vec<Offered>) {
         let (mut replies, mut wanted) = (Vec::new(), Vec::new());
         let own_camp = parts.camp_served_by(parts.me.device);
         for offered @ Offered { id, camp, .. } in offer {
@@ -373,7 +417,8 @@ impl Pushes {
                         Reply::Taken
                     }
                 }
-                _ => Reply::Wanted,
+                _ if metered.take(offered.bytes()) => Reply::Wanted,
+                _ => Reply::Declined,
             };
             expected += if matches!(reply, Reply::Taken | Reply::Wanted) { bytes } else { 0 };
             wanted.extend((reply == Reply::Wanted).then_some(offered));

@@ -15,6 +15,7 @@ mod reporters;
 mod store;
 #[cfg(test)]
 mod tests;
+mod walks;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{CampId, Claims, DistrictId, Role};
@@ -25,6 +26,7 @@ pub(crate) use self::link::{Phase, PushLink, PushMessage};
 use self::matcher::{Arrival, Match, Matcher};
 pub use self::policy::PushPolicy;
 use self::store::{Label, Labels};
+use self::walks::Walks;
 use super::addenda::Hop;
 use super::{Answers, BodyStore};
 use crate::Millis;
@@ -32,6 +34,7 @@ use crate::context::Context;
 use crate::districts::Districts;
 use crate::gossip::state::GossipState;
 use crate::link::Peer;
+use crate::link::message::Bond;
 use crate::log::indexed::{Growth, IndexedLog};
 use crate::membership::{Membership, Site};
 use crate::storage::budget::{Budget, Use};
@@ -39,6 +42,7 @@ use crate::storage::rows::Rows;
 use crate::timers::Timer;
 
 const DELAYS: &[u8] = b"delays";
+const WALKS: &[u8] = b"walks";
 /// How long a label lasts, within a district and to another one. By then an ask has had time to be answered.
 const LIFE: (Millis, Millis) = (Millis::hours(96), Millis::hours(240));
 
@@ -48,6 +52,8 @@ pub(crate) struct Pushes {
     matcher: Option<Matcher>,
     labels: Labels,
     delays: Delays,
+    /// Only a phone has any.
+    walks: Walks,
 }
 
 /// The other parts of the replica that pushing uses.
@@ -108,7 +114,25 @@ impl Pushes {
                 .then(|| Matcher::new(log.vector().is_empty())),
             labels: Labels::open(disk),
             delays: disk.load(Table::State, DELAYS).unwrap_or_default(),
+            walks: disk.load(Table::State, WALKS).unwrap_or_default(),
         }
+    }
+
+    /// This phone has met the hub of a camp.
+    pub fn note_arrival(&mut self, cx: &mut Context, budget: Budget, camp: CampId) {
+        let was_walking = self.walks.go_on(cx.now);
+        if self.walks.note(camp, cx.now) && budget.fits(Use::Notice, 0) {
+            cx.disk.save(Table::State, WALKS, &self.walks);
+        }
+        if !was_walking && self.walks.go_on(cx.now) {
+            // What it may have heard from vehicles as a hub says nothing of where it walks.
+            self.delays.forget();
+        }
+    }
+
+    /// Whether this phone walks a round between camps. Its hubs then tell it, and hear from it, all that they would a vehicle.
+    pub fn is_walker(&self, now: Millis) -> bool {
+        self.walks.go_on(now)
     }
 
     pub fn note_growth(&mut self, cx: &mut Context, membership: &Membership, growth: &Growth) {
@@ -190,7 +214,9 @@ impl Pushes {
 
     fn advert(&mut self, parts: &Parts) -> Advert {
         let camp = parts.camp_served_by(parts.me.device);
-        if parts.me.role == Role::Handheld {
+        if self.is_walker(parts.cx.now) {
+            self.delays.walk_into(parts.districts.own(), parts.cx.now);
+        } else if parts.me.role == Role::Handheld {
             self.delays.forget_unless_in(parts.districts.own());
         }
         if let Some((map, camp)) = parts.districts.map().zip(camp) {
@@ -204,7 +230,11 @@ impl Pushes {
     fn learn(&mut self, parts: &mut Parts, peer: &Peer, advert: &Advert) -> Advert {
         let rule = if matches!(self.policy, PushPolicy::Prophet { .. }) { Rule::Prophet } else { Rule::Delay };
         let (own, is_same_district) = (self.advert(parts), parts.districts.is_home_of(peer));
-        let is_visitor = peer.role == Role::Handheld && !parts.me.role.is_vehicle() && parts.districts.is_divided();
+        // A member tells its delays only if it knows that it is a walker.
+        let is_visitor = peer.role == Role::Handheld
+            && peer.bond != Bond::Camp
+            && !parts.me.role.is_vehicle()
+            && parts.districts.is_divided();
         let vetted = is_visitor.then(|| self.delays.vet_visitor(peer.device, advert, parts.cx.now));
         self.delays.learn_from(peer.device, vetted.as_ref().unwrap_or(advert), is_same_district, rule);
         if parts.budget.fits(Use::Notice, 0) {
@@ -231,12 +261,29 @@ impl Pushes {
     pub fn hop_to(&self, district: DistrictId, peer: &Peer, link: Option<&PushLink>) -> Option<Hop> {
         match peer.role {
             _ if peer.district != Some(district) => {
-                let nearer = self.delays.shorter_delay(link?.peer_delays.as_ref()?, district).map(Hop::Carrier);
-                nearer.or((peer.role.is_vehicle() && self.delays.is_far_from(district)).then_some(Hop::Detour))
+                let link = link?;
+                let nearer = self.delays.shorter_delay(link.peer_delays.as_ref()?, district).map(Hop::Carrier);
+                let travels = peer.role.is_vehicle() || link.is_with_a_walker;
+                nearer.or((travels && self.delays.is_far_from(district)).then_some(Hop::Detour))
             }
             Role::Shelter => Some(Hop::Last),
+            // A member that goes to no other camp of this district would only hand it back.
+            Role::Handheld if peer.bond == Bond::Camp => {
+                let (link, theirs) = (link?, link?.peer_delays.as_ref());
+                let leads_on = link.is_with_a_walker && theirs.is_some_and(|it| self.delays.has_nearer_camp(it));
+                (link.is_to_own_hub || leads_on).then_some(Hop::Carrier(0))
+            }
             _ => Some(Hop::Carrier(0)),
         }
+    }
+
+    /// Whether a peer is further from a district than this device is, so that it will not bring an addendum there.
+    pub fn leads_away(&self, district: DistrictId, link: &PushLink) -> bool {
+        link.peer_delays.as_ref().is_some_and(|theirs| self.delays.is_nearer_than(theirs, district))
+    }
+
+    pub fn has_label(&self, id: UpdateId) -> bool {
+        self.labels.of(id).is_some()
     }
 
     /// Whether the body has yet to reach some camp, or is waiting here for its family.

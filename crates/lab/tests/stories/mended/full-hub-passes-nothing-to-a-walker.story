@@ -1,5 +1,4 @@
-# fails: "expect s0 whole r0.0"
-# Every phone is full of writes and second copies. The hub has no room to pass the members' bundles to the only walker.
+# Every phone is full of writes and second copies. The only walker must not fill up with copies that it can never place.
 camp high h0 h1 h2 h3 h4 h5 h6 h7 h8 h9
 camp low s0 h10 h11
 camp east s1
@@ -36,3 +35,13 @@ wait 2h
 round
 end
 expect s0 whole r0.0
+expect s0 whole r0.45
+expect s0 whole r1.45
+expect s0 whole r2.45
+expect s0 whole r3.45
+expect s0 whole r4.45
+expect s0 whole r5.45
+expect s0 whole r6.45
+expect s0 whole r7.45
+expect s0 whole r8.45
+expect s0 whole r9.45
