@@ -317,8 +317,10 @@ impl Replica {
 
     /// Returns whether it could be brought up to date, which one from below the floor cannot.
     fn adopt_report(&mut self, mut report: Report) -> bool {
-        if !self.make_room_for(Use::Refresh, 2 * encode(&report).len() as u64) {
-            let oversized = BTreeMap::from_iter(report.oversized_for(&*self.cx.disk));
+        // A fetch has one limit, whatever room there happens to be. A device may still take back a larger record of its own.
+        let oversized = BTreeMap::from_iter(report.oversized_for(&*self.cx.disk));
+        let is_fetched = oversized.keys().any(|&id| self.fetch_requests.wanted_since(id).is_some());
+        if is_fetched || !self.make_room_for(Use::Refresh, 2 * encode(&report).len() as u64) {
             report.records.retain(|(id, _)| !oversized.contains_key(id));
         }
         // In this order, since making room may raise the floor.
