@@ -110,6 +110,6 @@ Every open bug is in [the known issues](../docs/known-issues.md). Three more now
 | [A camp of 200 loses its laptop under a backlog](bugs/crowd-loses-its-laptop-under-a-backlog.md) | It needs 200 real processes, and its verdict is a time |
 | [Writes of moving crews stay unmarked](bugs/busy-camps-writes-stay-unmarked.md), [the same edits fill a hub](bugs/same-edits-fill-a-hub-at-every-pass.md), and [notes in an untidy province](bugs/texts-stay-put-in-an-untidy-province.md) | What is left of each shows only in a full-size run |
 | [An import delays other writes](bugs/import-delays-other-writes.md) | It was found by a benchmark, and its verdict is a time |
-| [A subject is unavailable at the end](bugs/subject-is-unavailable-at-the-end-of-a-valley.md), [a forger delays a write](bugs/forger-delays-a-write.md), [phones stay with a hung hub](bugs/phones-stay-with-a-hung-hub.md), and [a record is days late](bugs/record-is-days-late-to-three-shelters.md) | Nobody can reproduce them |
+| [A subject is unavailable at the end](bugs/subject-is-unavailable-at-the-end-of-a-valley.md), [a forger delays a write](bugs/forger-delays-a-write.md), [phones stay with a hung hub](bugs/phones-stay-with-a-hung-hub.md), and [a record is days late](bugs/record-is-days-late-to-three-shelters.md) | They have no test. The first comes from a full-size run, whose seed is in its file, and nobody can reproduce the others |
 
 The known issues also list what is left of five bugs that are marked as fixed, and no test shows those remainders: [a deleted folder](bugs/displaced-files-lose-answered-writes.md), [earlier imports](bugs/earlier-imports-are-not-screened.md), [a very long trail](bugs/end-of-a-long-trail-is-unreadable-alone.md), [renaming a twin roster](bugs/twin-rosters-are-two-lists.md) and [an edit with no `seen`](bugs/unseen-record-delays-a-sighting.md).

@@ -14,4 +14,4 @@ Receipts were not at fault, and [the rule for dropping copies](a-later-receipt-c
 **Cost.** An anchor does not say which of its summaries are signed. So in a divided fleet with fewer than three shelters, a write with no body stays saved while its only third holder has the whole segment, but no room even for an empty bundle.
 The device could list such positions among what it holds whole. That changes what it sends, and was not built. We have not measured how often it would help.
 
-**Test.** `a_core_on_a_full_phone_is_no_third_copy` plays both worlds.
+**Test.** `a_core_on_a_full_phone_is_no_third_copy` plays both worlds, and `in_a_divided_fleet_an_anchors_summary_is_no_third_copy_of_a_write_with_no_body` checks the rule.

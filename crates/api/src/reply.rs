@@ -440,7 +440,7 @@ pub enum Scope {
 pub struct CampNews {
     pub camp: String,
     /// The entry is for the whole of another district, and `camp` is its name followed by "(district)". Its age is that of
-    /// the latest news that the district has published, so some of its camps' news will be older.
+    /// the latest news that has come from the district, so some of its camps' news will be older.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub district: bool,
     /// Seconds since the latest news from it was written. Null if none has arrived, or none can be dated.

@@ -150,7 +150,7 @@ mod tests {
         let parts = || parts.split(' ').chain([""]);
         let names = Vec::from_iter(parts().flat_map(|first| parts().map(move |last| format!("{first} {last}"))));
         let parsed = Vec::from_iter(names.iter().map(|name| Name::new(name)));
-        let mut passed_over = 0;
+        let mut passed_over = [0; 2];
         for ((query, sought), only_agreeing) in names.iter().zip(&parsed).flat_map(|it| [(it, false), (it, true)]) {
             let mut strangers = Strangers::new(query, sought, only_agreeing);
             let least = if sought.is_one_word() { 1 } else { 2 };
@@ -158,9 +158,9 @@ mod tests {
                 names.iter().zip(&parsed).filter(|(name, _)| strangers.has_fewer_in_common(name, least))
             {
                 assert_eq!(sought.compare(theirs), Agreement::Different, "{query} would miss {name}");
-                passed_over += 1;
+                passed_over[usize::from(only_agreeing)] += 1;
             }
         }
-        assert!(passed_over > 2 * names.len().pow(2) / 10, "it passed over only {passed_over}");
+        assert!(passed_over.iter().all(|&it| it > names.len().pow(2) / 10), "it passed over only {passed_over:?}");
     }
 }

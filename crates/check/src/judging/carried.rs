@@ -85,7 +85,11 @@ impl Judge<'_> {
             Part::Summary => hold.has_signed_summary(),
             _ => hold.is_whole(),
         };
+        // A segment in transit that is stored again, as when it gains a text, is another row of the same kind.
+        let is_stored_again =
+            |(row, hold)| suffices(hold) && self.carried.copies.get(&(row, device, kind)) == Some(&false);
         let is_still_here = suffices(self.copies.hold(number, device))
+            || self.copies.rows_of(number).any(is_stored_again)
             || self.carriers(number).any(|(carrier, hold)| carrier == device && suffices(hold));
         let is_other = |holder: &DeviceId| *holder != device;
         // Shelters come first, so the first few holders settle it.

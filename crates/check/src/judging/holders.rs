@@ -182,7 +182,9 @@ impl Judge<'_> {
                 Claim::ThreeDisks(company) => {
                     let copies = company.iter().filter(|other| self.has_room(**other)).take(2).count();
                     if copies > 0 {
-                        let has_them = holders.clone().nth(copies).is_some();
+                        // A full phone's second copy is whole on its disk, though it earns no receipt.
+                        let disks = BTreeSet::from_iter(holders.clone().chain(self.second_holders(number)));
+                        let has_them = disks.len() > copies;
                         expect(Clause::ThreeDisks, has_them, writer, "has had company for 2 minutes");
                     } else if company.iter().any(|other| self.can_keep_a_second_copy(*other, number)) {
                         let has_two = holders.clone().chain(self.second_holders(number)).any(|it| it != writer);

@@ -222,6 +222,27 @@ mod tests {
         assert!(!laptop.anchor().marked.has(write));
     }
 
+    #[test]
+    fn in_a_divided_fleet_an_anchors_summary_is_no_third_copy_of_a_write_with_no_body() {
+        let divided = Testbed::divided(&[(Shelter, Some(0)), (Handheld, Some(0)), (Handheld, Some(1))]);
+        let undivided = Testbed::new(&[Shelter, Handheld, Handheld]);
+        for (mut bed, summary_counts) in [(undivided, true), (divided, false)] {
+            bed.wait(Millis::seconds(1));
+            let write = bed.create(0, json!({"status": "seen"}));
+            let [writer, second, third] = [0, 1, 2].map(|it| bed.devices[it].me.device);
+            let laptop = &mut bed.devices[0];
+            let span = Span { stream: laptop.stream, first: 1, last: 1 };
+            let body_range = BodyRange { lane: laptop.outbox.get(write).unwrap().lane, span };
+            let summary = Anchor { vector: laptop.log.vector().clone(), ..Anchor::default() };
+            let whole = Anchor { held: [body_range].into_iter().collect(), ..summary.clone() };
+            for (anchor, counts) in [(summary, summary_counts), (whole, true)] {
+                let mut anchors = Anchors::from([(third, anchor)]);
+                let standing = laptop.anchored_standing(write, body_range, &[writer, second], &mut anchors);
+                assert_eq!(standing >= Standing::Custodied, counts);
+            }
+        }
+    }
+
     /// The first phone has two writes, and the laptop and the second phone hold the second.
     fn with_two_writes() -> (Testbed, UpdateId, Handed, [DeviceId; 2]) {
         let mut bed = Testbed::new(&[Handheld, Shelter, Handheld, Handheld]);

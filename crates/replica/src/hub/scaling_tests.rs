@@ -165,9 +165,12 @@ fn a_held_back_write_crosses_each_link_once_though_every_member_joins_again() {
     bed.devices[DESK].hang_up_all();
     bed.wait(Millis::seconds(70));
     assert_eq!(bed.devices[DESK].hub.members.len(), 7);
-    for holder in holders {
-        let again = received_by(&bed.devices[holder]) - before[holder];
-        assert!(again < crossing, "holder {holder} has had {again} more bytes, and the writes take {crossing}");
+    assert!(holders.len() >= 3, "only {holders:?} hold the writes");
+    for (device, before) in before.into_iter().enumerate() {
+        // A keeper that is newly chosen gets its first copy.
+        let is_new = !holders.contains(&device) && bed.devices[device].waiting.has_unplaced(writes[0]);
+        let (again, most) = (received_by(&bed.devices[device]) - before, if is_new { 2 * crossing } else { crossing });
+        assert!(again < most, "device {device} has had {again} more bytes, and the writes take {crossing}");
     }
 }
 
