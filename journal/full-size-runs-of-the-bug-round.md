@@ -2,3 +2,17 @@
 
 **The questions.** Where does the CPU go in `valley-1000 --storm --faults` once its backlog is large, and does the run end in 45 minutes on 8 cores? How late are finds in `basin` and `basin-1000 --untidy --faults`, and do those and `valley-100` pass `check`?
 The hot spots of a storm grow with the square of its backlog, so a smaller storm hides them. Each of these runs needs 8 cores and much of their memory for up to an hour, so each had a machine of its own.
+
+## Before
+
+These are single runs of `e25ab54a` on machines of 8 cores and 31 GB. The two runs of `valley-100` shared one.
+
+| run | find p95, hours late | CPU seconds | peak memory | `check` |
+| --- | --- | --- | --- | --- |
+| `valley-100` | 1.000, 0 | 5,550 | 6.8 GB | Passes |
+| `valley-100 --faults --seed 41` | 1.000, 18.7 | 5,220 | 6.5 GB | Breaks `WholeAtThree` twice |
+| `basin-1000 --untidy --faults --seed 73`, pooled | 1.187, 44.0 | 11,000 | 31 GB | Breaks `WholeAtThree` 145 times and `OwnWrites` twice |
+| `basin`, pooled | | Over 5,870 | It was killed for memory after 13 minutes | |
+| `valley-1000 --storm --faults --seed 73` | | | We stopped it at hour 123 of 336, after 29 minutes, with the memory full | |
+
+We had expected only CPU to stop the storm. Memory stops it too, and `basin` needs two such machines.
