@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** Those links carry about six bytes for each district when they open. An ask that is made before any route is known floods the fleet.
 
-**Test.** The story `fetch-finds-no-route-beyond-a-walker`, and `the_route_is_that_of_the_latest_chain_of_contacts`.
+**Test.** The stories `fetch-finds-no-route-beyond-a-walker` and `fetch-finds-no-route-beyond-a-headquarters`, and `the_route_is_that_of_the_latest_chain_of_contacts`.

@@ -23,3 +23,13 @@ A run of the whole valley with it was cut at hour 50 of 240, so it is not known 
 **Test.** The stories `same-edits-fill-a-hub-at-every-pass` and `long-edit-never-spreads-in-one-district`. No test plays the whole valley.
 
 **The full run.** At `091b47fd`, `valley-100 --faults --seed 41` ends with 1 of 12,582 sampled records short of three shelters. At `88d4074` it was 6 of 12,580.
+
+**The third attempt.** At `e25ab54a` that valley leaves 2 of 12,580. We traced a model of it with the same passes and faults, and a twentieth of the load, the radio, the records and the phones' disks (`--updates-per-day 15000 --pass-kbps 100 --records 1000 --handheld-mb 4`). It left 12 of 6,262.
+In each, an edit from the west had only one chance to reach the east: the drone's pass of the camp with no laptop at hour 124. The other passes were full, or their vehicle lacked the edit, and an ask would have come too late. In that pass the drone sent no bundle at all.
+
+- A lasting bundle of edits ranked last towards a phone, behind 164 KB of spare creates that went the other way. It now gains rank with age as it does towards a shelter, once for each phone.
+- Creates that were passing through had most of the hub's share. Light bundles of edits now have a share of their own.
+- The drone waited eight hours from a bundle's arrival before offering it to a phone. It now goes by the bundle's age.
+
+Together these moved 92 KB of edits in that pass, and left 7 records broken. The three were not measured apart. The hub was then at the line at which it is full, which is what stands in the way: taking more would make it step down in the middle of the pass.
+The times to find were the same. Of 7,429 bodies, 1,219 had not reached three shelters by the end, where 1,062 had not. The story is `old-edits-wait-behind-a-bridges-backlog`.

@@ -1,6 +1,6 @@
 # Texts never left a camp that only a walker serves
 
-Status: open, partly fixed
+Status: fixed
 
 **How it showed.** In `gorge --porters --updates-per-day 100000 --write-hours 60 --hours 264 --seed 1`, 2,036 of 40,933 texts had not left their camp eight days after the last write.
 The passes had room: the walker's 11 visits could each move 32 to 89 MB. With a quarter of the load, of the records and of the phones' disks, 401 of 10,276 stayed.
@@ -30,7 +30,8 @@ At full size, at `03a4d223`, seed 1 has all 40,933 texts out of their camp (the 
 It could never let go of them, and a full walker cannot take over as the hub, which is how the members' earlier writes get positions. We had expected to need links from members to the walker, but a walker with a large disk showed that room was enough.
 A phone now gives another camp's old writes that it cannot place at most a sixteenth of its disk. In the story, 19 of 100 sampled texts reached the shelter before, and all do now.
 
-**What is left.** A visitor takes over as the hub only after 45 seconds. If its visits are shorter, and every phone of the camp is full, most texts stay.
+A visitor also took over only after 45 seconds, so with visits of 30 seconds the same 81 texts stayed. A camp whose hub is full now joins a visitor that has room after 5 seconds, and all 100 leave.
 
-**Test.** The stories `walker-takes-what-full-members-hold` and `walker-joins-a-camp-whose-members-are-full` show the first cause, and `full-hub-passes-nothing-to-a-walker` the third. No story shows the second, or the rule for 48 hours.
-`open/full-camp-passes-nothing-to-a-hurried-walker` is expected to fail.
+**Cost.** A full camp elects a hub again after each such visit. An old write that no hub can place may get its third copy later, if the only visitor's share is used.
+
+**Test.** The stories `walker-takes-what-full-members-hold` and `walker-joins-a-camp-whose-members-are-full` show the first cause, and `full-hub-passes-nothing-to-a-walker` and `full-camp-passes-nothing-to-a-hurried-walker` the third. No story shows the second, or the rule for 48 hours.

@@ -24,7 +24,7 @@ use super::{BodyReader, BodyStore, Provenance, remains};
 use crate::Millis;
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
-use crate::districts::Scoping;
+use crate::districts::{Scoping, Stays};
 use crate::inventory::SharedKey;
 use crate::link::fault::Fault;
 use crate::link::message::{Load, Offer, Urgency};
@@ -319,7 +319,12 @@ impl Addenda {
     }
 
     /// The texts of the next listed bundle that belong abroad, or else the next stray one.
-    fn next_texts(&mut self, parts: &mut Parts, scoping: &Scoping) -> Option<Vec<(Address, UpdateId, Body)>> {
+    fn next_texts(
+        &mut self,
+        parts: &mut Parts,
+        scoping: &Scoping,
+        stays: &Stays,
+    ) -> Option<Vec<(Address, UpdateId, Body)>> {
         let Some(body_range @ BodyRange { span, .. }) = self.unexamined.pop_first() else {
             let ((id, to), disk) = (self.strays.pop_first()?, &*parts.cx.disk);
             let held = BodyStore::place_of(disk, id).zip(parts.body_store.body(disk, parts.log, id));
@@ -331,16 +336,19 @@ impl Addenda {
             parts.cx.disk.save(Table::State, EXAMINED, &self.listed_through);
         }
         let texts = remains::current_texts(&*parts.cx.disk, parts.log, body_range).into_iter().flatten();
+        // A bundle that a drive has brought from another district does not spread in this one, so it is abroad here too.
+        let is_from = |district| parts.log.segments_in(span).all(|(offset, _)| stays.was_taken_in(district, offset));
+        let spreads_in = parts.districts.own().filter(|&own| is_from(own));
         let foreign = texts.filter_map(|text| {
-            let to = scoping.origin_of(parts.membership, text.first).filter(|&it| Some(it) != parts.districts.own())?;
+            let to = scoping.origin_of(parts.membership, text.first).filter(|&it| Some(it) != spreads_in)?;
             Some((Address { to, span }, text.id, text.body))
         });
         Some(foreign.collect())
     }
 
     /// Makes the next few addenda that are listed. Returns whether there were any.
-    pub fn make_some(&mut self, parts: &mut Parts, scoping: &Scoping, secret: &SecretKey) -> bool {
-        let Some(texts) = self.next_texts(parts, scoping) else { return false };
+    pub fn make_some(&mut self, parts: &mut Parts, scoping: &Scoping, stays: &Stays, secret: &SecretKey) -> bool {
+        let Some(texts) = self.next_texts(parts, scoping, stays) else { return false };
         self.examine_soon(parts.cx);
         let Parts { log, membership, body_store, .. } = *parts;
         let held = BodyReader { disk: &*parts.cx.disk, log, membership, body_store, answers: parts.answers };

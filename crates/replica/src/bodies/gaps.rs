@@ -125,7 +125,7 @@ impl Replica {
     }
 
     pub(crate) fn store_next_remains(&mut self) {
-        if self.addenda.make_some(parts!(self), &self.scoping, &self.enrolment.secret) {
+        if self.addenda.make_some(parts!(self), &self.scoping, &self.stays, &self.enrolment.secret) {
             self.exchanges.invalidate_offers();
         }
         // A district that needs its neighbours' shelters sends them its remains.

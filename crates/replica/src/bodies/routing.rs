@@ -100,7 +100,8 @@ fn receipts_at<'a>(gossip: &'a GossipState, membership: &Membership, sites: BTre
 
 /// Whether a bundle that is meant for every shelter has had time to reach some sites, and has not reached them all.
 fn is_due_at(now: Millis, sites: &[Vec<&Holdings>], body_range: BodyRange, manifest: &Manifest) -> bool {
-    now - manifest.arrived >= RESTLESS && sites.iter().any(|receipts| !receipts.iter().any(|it| it.covers(body_range)))
+    Millis::hours(manifest.age(now).into()) >= RESTLESS
+        && sites.iter().any(|receipts| !receipts.iter().any(|it| it.covers(body_range)))
 }
 
 fn case<'a>(
@@ -421,11 +422,11 @@ impl Replica {
                 _ => {
                     lasting.push(body_range);
                     let is_frail = case.is_some_and(|case| firms_up && !case.holders.relieve(Role::Drone));
-                    // Age brings a light bundle forward, but a handheld's little room is first for what is not lasting.
-                    let ages = is_light(body_range, manifest.bytes) && peer.role != Role::Handheld;
-                    // Next it is for what the handheld has not had yet. The rest may only be waiting for their receipts.
+                    // A handheld's little room is for what it has not had yet. The rest may only be waiting for their receipts.
                     let is_untried = peer.role == Role::Handheld && !manifest.handed_to.contains(&peer.device);
-                    let age = if ages { manifest.age(self.cx.now) } else { is_untried.into() };
+                    // Age brings a light bundle forward.
+                    let ages = is_light(body_range, manifest.bytes) && (peer.role != Role::Handheld || is_untried);
+                    let age = if ages { manifest.age(self.cx.now).max(is_untried.into()) } else { is_untried.into() };
                     ((spreads || is_frail).then_some(Urgency::Spread), age)
                 }
             };

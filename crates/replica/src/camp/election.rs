@@ -24,6 +24,8 @@ use crate::{Action, Address, LinkId, Millis, Replica};
 
 /// A better hub from another camp may only be passing, so it must be heard for this long.
 const STAY: Millis = Millis::seconds(45);
+/// The same if it has room and the camp's own hub has none. It may be the only way out for the members' writes.
+const STAY_FOR_A_FULL_CAMP: Millis = Millis::seconds(5);
 /// Of two hubs in one camp, the lesser is given this long to step down before others act on there being two.
 const STEP_DOWN_WITHIN: Millis = Millis::seconds(3);
 /// A hub that is heard through a repeater may be about to be heard directly.
@@ -260,7 +262,11 @@ impl Replica {
                 Some(_) => LISTEN_FOR,
                 None => STEP_DOWN_WITHIN,
             };
-            let stay = if other.camp == present.camp { Millis(0) } else { STAY };
+            let stay = match other.camp == present.camp {
+                true => Millis(0),
+                false if other.fit && !present.fit => STAY_FOR_A_FULL_CAMP,
+                false => STAY,
+            };
             (other.rank() > present.rank() && other.admits(present.role, present.camp))
                 .then_some(heard.since + grace + stay)
         };

@@ -1,6 +1,6 @@
 //! Making room: what a device lets go of, and when. [`Budget`] says what fits.
 
-use floodline_custody::body_store::{Manifest, spreads};
+use floodline_custody::body_store::{Manifest, is_light, spreads};
 use floodline_disk::Table;
 use floodline_fleet::{Claims, Role};
 
@@ -147,15 +147,18 @@ impl Replica {
             }
             // Without a lot's empty bundle, no receipt can be given for its updates that have no body.
             _ if bytes <= EMPTY_BUNDLE_BYTES => self.make_room_for(Use::Notice, bytes),
-            Urgency::Spread if self.can_pass_through(bytes + expected) => true,
+            Urgency::Spread if self.can_pass_through(offer, bytes + expected) => true,
             Urgency::Spare | Urgency::Spread => self.fits(Use::Spare, bytes + expected),
             _ => self.make_room_for(Use::Carry, bytes + expected),
         }
     }
 
     /// A busy handheld hub never has room for spare copies, and may be the only way from one route to another.
-    fn can_pass_through(&self, bytes: u64) -> bool {
-        let passing = self.body_store.bundles.values().filter(|manifest| manifest.is_passing_through(self.cx.now));
+    /// Light bundles of edits have a share of their own, since a few heavy bundles would keep hundreds of them out.
+    fn can_pass_through(&self, offer: Offer, bytes: u64) -> bool {
+        let is_edits = matches!(offer.load, Load::Bundle(body_range) if is_light(body_range, offer.bytes));
+        let alike = self.body_store.bundles.iter().filter(|&(&at, it)| is_light(at, it.bytes) == is_edits);
+        let passing = alike.map(|(_, it)| it).filter(|manifest| manifest.is_passing_through(self.cx.now));
         let budget = self.budget();
         self.me.role == Role::Handheld
             && budget.stays_below_full(bytes)

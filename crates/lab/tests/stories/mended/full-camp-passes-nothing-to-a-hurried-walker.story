@@ -1,5 +1,4 @@
-# fails: "expect s0 whole r0.0"
-# Every phone is full, and the only walker never stays long enough to take over as the hub.
+# Every phone is full, and the only walker stays only half a minute. It must take over as the hub in that time.
 camp high h0 h1 h2 h3 h4 h5 h6 h7 h8 h9
 camp low s0 h10 h11
 camp east s1
