@@ -65,6 +65,7 @@ pub enum Timer {
     Roundup,
     /// A member has left with its bundles, so the hub may want those that it declined.
     Recount,
+    /// Only wakes the device, for the exchanges and the long jobs that are looked at in every poll.
     Offer,
     MakeRoom,
     /// Match more of the new sightings and reports with each other.

@@ -1,8 +1,12 @@
 //! Pure computations that would keep clients waiting, and that the host may therefore run on other threads.
+//! Long work that must stay on the replica's thread is done in steps, at a [`Pace`].
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, TryRecvError, sync_channel};
+
+use crate::timers::Timer;
+use crate::{Context, Millis};
 
 /// Coding a segment with fewer updates takes under 4 ms, which is not worth another turn and its sync.
 const FEWEST_UPDATES: u32 = 512;
@@ -54,7 +58,16 @@ impl Workers {
 
     /// Whether work on so many updates goes to another thread.
     pub fn take_on(&self, updates: u32) -> bool {
-        !matches!(self.0, Staff::None) && updates >= FEWEST_UPDATES
+        self.are_available() && updates >= FEWEST_UPDATES
+    }
+
+    pub fn are_available(&self) -> bool {
+        !matches!(self.0, Staff::None)
+    }
+
+    /// For work that is known to be worth a thread.
+    pub fn start_long<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Job<T> {
+        self.start(FEWEST_UPDATES, work)
     }
 
     pub fn start<T: Send + 'static>(&self, updates: u32, work: impl FnOnce() -> T + Send + 'static) -> Job<T> {
@@ -69,6 +82,14 @@ impl Workers {
 }
 
 impl<T> Job<T> {
+    /// Blocks until the result is ready.
+    pub fn wait(self) -> T {
+        match self {
+            Self::Done(value) => value,
+            Self::Running(result, _) => result.recv().expect("a worker has panicked"),
+        }
+    }
+
     /// The result, or the job again if it is still running.
     pub fn finish(self) -> Result<T, Self> {
         let (result, workers) = match self {
@@ -80,5 +101,36 @@ impl<T> Job<T> {
             workers.threads().iter().for_each(|threads| threads.is_awaited.store(true, Ordering::Relaxed));
             Self::Running(result, workers)
         })
+    }
+}
+
+/// Spaces out the steps of a long job that is looked at in every poll. After each step, the device's clients and links have
+/// its thread for as long as that step and its turn took.
+#[derive(Default)]
+pub struct Pace {
+    /// When the last step began, until the clock has moved on and shown how long it took.
+    began: Option<Millis>,
+    next: Millis,
+}
+
+impl Pace {
+    const SHORTEST_PAUSE: Millis = Millis(1);
+    /// A device that has been asleep has not been at work.
+    const LONGEST_PAUSE: Millis = Millis::seconds(1);
+
+    /// If a step is not due, the device will be woken when it is.
+    pub fn is_due(&mut self, cx: &mut Context) -> bool {
+        if let Some(began) = self.began.take_if(|began| *began < cx.now) {
+            self.next = cx.now + (cx.now - began - Self::SHORTEST_PAUSE).min(Self::LONGEST_PAUSE);
+        }
+        if cx.now < self.next {
+            cx.timers.set(Timer::Offer, self.next);
+        }
+        cx.now >= self.next
+    }
+
+    pub fn note_step(&mut self, cx: &mut Context) {
+        (self.began, self.next) = (Some(cx.now), cx.now + Self::SHORTEST_PAUSE);
+        cx.timers.set(Timer::Offer, self.next);
     }
 }

@@ -226,11 +226,9 @@ impl BodyStore {
     }
 
     /// Takes over the bodies of entries that the log has just sealed.
-    pub fn wrap(&mut self, disk: &mut dyn Disk, membership: &Membership, entries: &[Entry], now: Millis) {
-        // The text of an edit to another district's record goes there with its proof, and without its segment.
-        let district = |id: UpdateId| membership.first_district(id.writer.device);
-        for bundle in Bundle::wrap_entries_apart(entries, |update| district(update.id) != district(update.record())) {
-            self.store_bundle(disk, bundle.body_range, &encode(&bundle), &[], Provenance::Native, now);
+    pub fn store_native(&mut self, disk: &mut dyn Disk, bundles: &[Bundle], now: Millis) {
+        for bundle in bundles {
+            self.store_bundle(disk, bundle.body_range, &encode(bundle), &[], Provenance::Native, now);
         }
     }
 

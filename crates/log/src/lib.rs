@@ -22,6 +22,7 @@ mod renumbered;
 mod resigning;
 pub mod seen;
 mod segment;
+mod sieve;
 mod signed_past;
 mod since;
 mod sums;
@@ -32,7 +33,7 @@ mod writers;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use floodline_context::Checks;
 use floodline_context::fault::Fault;
@@ -64,11 +65,12 @@ pub use self::opening::{Opened, Opening};
 use self::outlines::Outlines;
 use self::renumbered::Renumbered;
 pub use self::resigning::{records_in_malformed_segments, resign_own_streams};
-pub use self::segment::{Runs, Sealed, Segment};
+pub use self::segment::{Cutting, Runs, Sealed, Segment};
+pub use self::sieve::{Sieve, Sifted, Sifting};
 pub use self::signed_past::ShownChain;
 pub use self::signed_past::{SignedPast, WriterSignature};
 pub use self::since::Sought;
-use self::since::Touched;
+use self::since::TouchedSegments;
 pub use self::well_formed::WellFormed;
 pub use self::writer_proof::WriterProof;
 use self::writers::Writers;
@@ -215,7 +217,8 @@ pub struct Log {
     opened: RefCell<Option<(Offset, Arc<Segment>)>>,
     outlines: RefCell<Outlines>,
     /// For the segments that have been looked through for some record's updates.
-    touched: RefCell<BTreeMap<Offset, Touched>>,
+    touched: RefCell<TouchedSegments>,
+    sifted: RefCell<Weak<Sifted>>,
 }
 
 impl Log {
@@ -472,21 +475,36 @@ impl Log {
         self.loose_spans().map(|span| span.stream).collect()
     }
 
-    /// Seals a stream's loose entries up to `through`. Returns each new segment's entries, whose bodies
-    /// the caller must put into bundles before the next commit.
-    pub fn seal(&mut self, disk: &mut dyn Disk, through: Position) -> Vec<Vec<Entry>> {
+    /// The offsets of a stream's loose entries up to `through`, in order.
+    pub fn loose_offsets(&self, through: Position) -> impl Iterator<Item = Offset> {
         let candidates = self.by_end.range(Position { n: 0, ..through }..=through).map(|(_, &offset)| offset);
-        let offsets: Vec<_> = candidates.filter(|offset| !self.items[offset].sealed).collect();
-        let load = |offset: &Offset| disk.load::<Entry>(Table::Loose, &offset.to_be_bytes());
-        let Some(entries) = offsets.iter().map(load).collect::<Option<Vec<_>>>() else { return Vec::new() };
+        candidates.filter(|offset| self.unsealed.contains_key(offset))
+    }
 
-        let (mut offsets, mut entries, mut segments) = (&offsets[..], entries, Vec::new());
+    /// About how much of `Table::Loose` the entries in that vector take.
+    pub fn loose_bytes_within(&self, vector: &VersionVector) -> u64 {
+        let within = self.unsealed.iter().filter(|(_, span)| vector.has(**span));
+        within.map(|(offset, _)| size_of::<Offset>() as u64 + u64::from(self.items[offset].bytes)).sum()
+    }
+
+    /// Puts a segment in the place of the entries that it was made of, if those are all still loose. The caller must put their
+    /// bodies into bundles before the next commit.
+    pub fn store_sealed(&mut self, disk: &mut dyn Disk, entries: &[Entry], bytes: &[u8]) -> bool {
+        let offset =
+            |entry: &Entry| self.by_end.get(&entry.position).copied().filter(|it| self.unsealed.contains_key(it));
+        let offsets: Option<Vec<_>> = entries.iter().map(offset).collect();
+        offsets.map(|offsets| self.replace_with_segment(disk, &offsets, entries, bytes)).is_some()
+    }
+
+    /// Seals a stream's loose entries up to `through`, all at once. Returns each new segment's entries.
+    #[cfg(test)]
+    fn seal(&mut self, disk: &mut dyn Disk, through: Position) -> Vec<Vec<Entry>> {
+        let load = |offset: Offset| disk.load::<Entry>(Table::Loose, &offset.to_be_bytes()).unwrap();
+        let (mut entries, mut segments) = (Vec::from_iter(self.loose_offsets(through).map(load)), Vec::new());
         while !entries.is_empty() {
             let (count, bytes) = Segment::seal_next(&entries);
-            let rest = entries.split_off(count);
-            let taken = offsets.split_off(..entries.len()).unwrap_or_default();
-            self.replace_with_segment(disk, taken, &entries, &bytes);
-            segments.push(std::mem::replace(&mut entries, rest));
+            assert!(self.store_sealed(disk, &entries[..count], &bytes));
+            segments.push(entries.drain(..count).collect());
         }
         segments
     }

@@ -137,6 +137,38 @@ fn next_segment(entries: &[Entry]) -> usize {
     (0..entries.len().min(MAX_PACKED)).take_while(fits).count()
 }
 
+/// Finding where the next segment ends, by one trial coding at a time. Every release must find the same end.
+pub struct Cutting {
+    /// How many entries may fit.
+    count: usize,
+    weight: usize,
+    /// Bulky entries may fill dozens of segments, and coding them all for each one would take quadratic time. So only this
+    /// many are tried at first.
+    few: Option<usize>,
+}
+
+impl Cutting {
+    pub fn new(entries: &[Entry]) -> Self {
+        let count = next_segment(entries);
+        let weight: usize = entries[..count].iter().map(|entry| entry.write.update.weight()).sum();
+        Self { count, weight, few: Some((count * TRIAL_WEIGHT).div_ceil(weight)) }
+    }
+
+    /// `entries` are those that it began with. In the end it gives what [`Segment::seal_next`] does.
+    pub fn step(&mut self, entries: &[Entry]) -> Option<(usize, Vec<u8>)> {
+        self.few = self.few.filter(|few| self.weight > self.count * BULKY_WEIGHT && 2 * few < self.count);
+        let tried = self.few.unwrap_or(self.count);
+        let bytes = Segment::seal(&entries[..tried]);
+        if self.few.is_none() && (bytes.len() <= MAX_SEGMENT_BYTES || tried == 1) {
+            return Some((tried, bytes));
+        } else if bytes.len() > MAX_SEGMENT_BYTES {
+            self.count = (tried * MAX_SEGMENT_BYTES / bytes.len() * 3 / 4).max(1);
+        }
+        self.few = self.few.map(|few| (few * MAX_SEGMENT_BYTES * 5 / 4).div_ceil(bytes.len()));
+        None
+    }
+}
+
 impl From<&Entry> for Segment {
     fn from(Entry { write, position, needs, .. }: &Entry) -> Self {
         Self::new((*position).into(), needs.clone(), std::slice::from_ref(&write.proof), vec![write.update.clone()])
@@ -158,24 +190,11 @@ impl Segment {
 
     /// Seals the first of `entries`, and says how many. Any device that holds them makes the same bytes.
     pub fn seal_next(entries: &[Entry]) -> (usize, Vec<u8>) {
-        let shrunk = |count: usize, bytes: usize| (count * MAX_SEGMENT_BYTES / bytes * 3 / 4).max(1);
-        let mut count = next_segment(entries);
-        // Bulky entries may fill dozens of segments, and coding them all for each one would take quadratic time.
-        let weight: usize = entries[..count].iter().map(|entry| entry.write.update.weight()).sum();
-        let mut few = (count * TRIAL_WEIGHT).div_ceil(weight);
-        while weight > count * BULKY_WEIGHT && 2 * few < count {
-            let bytes = Self::seal(&entries[..few]).len();
-            if bytes > MAX_SEGMENT_BYTES {
-                count = shrunk(few, bytes);
-            }
-            few = (few * MAX_SEGMENT_BYTES * 5 / 4).div_ceil(bytes);
-        }
+        let mut cutting = Cutting::new(entries);
         loop {
-            let bytes = Self::seal(&entries[..count]);
-            if bytes.len() <= MAX_SEGMENT_BYTES || count == 1 {
-                return (count, bytes);
+            if let Some(sealed) = cutting.step(entries) {
+                return sealed;
             }
-            count = shrunk(count, bytes.len());
         }
     }
 
@@ -223,5 +242,87 @@ impl Segment {
     /// Each update with its position's number.
     pub fn entries(&self) -> impl Iterator<Item = (u32, &Update)> {
         (self.span.first..=self.span.last).zip(self.updates.iter().map(Arc::as_ref))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_context::version::{Position, Stream};
+    use floodline_record::{Action, Change, Json, Kind, Target, Timestamp};
+
+    use super::*;
+    use crate::{Handed, PreviousHash, Write};
+
+    /// How release 0.3.0 cut a segment. Its keepers seal the same entries as a later hub.
+    fn cut_as_released(entries: &[Entry]) -> (usize, Vec<u8>) {
+        let shrunk = |count: usize, bytes: usize| (count * 65_536 / bytes * 3 / 4).max(1);
+        let mut count = next_segment(entries);
+        let weight: usize = entries[..count].iter().map(|entry| entry.write.update.weight()).sum();
+        let mut few = (count * 65_536).div_ceil(weight);
+        while weight > count * 1024 && 2 * few < count {
+            let bytes = Segment::seal(&entries[..few]).len();
+            if bytes > 65_536 {
+                count = shrunk(few, bytes);
+            }
+            few = (few * 65_536 * 5 / 4).div_ceil(bytes);
+        }
+        loop {
+            let bytes = Segment::seal(&entries[..count]);
+            if bytes.len() <= 65_536 || count == 1 {
+                return (count, bytes);
+            }
+            count = shrunk(count, bytes.len());
+        }
+    }
+
+    /// Each is another writer's first update, with that many short values that hardly compress.
+    fn entries(count: u32, values: usize) -> Vec<Entry> {
+        let (secret, mut chain) = ([0; 32].into(), Chain::default());
+        let entry = |n: u32| {
+            let change = |field: usize| {
+                let text = blake3::hash(&encode(&(n, field))).to_hex()[..32].to_string();
+                Change {
+                    field: format!("f{field:03}").into(),
+                    action: Action::Set(Json::new(&text.into())),
+                    absorbed: 0,
+                }
+            };
+            let update = Update {
+                id: UpdateId { writer: Writer { incarnation: n, ..Writer::default() }, seq: 1 },
+                at: Timestamp(0),
+                target: Target::Create { kind: Kind::Person, about: None },
+                changes: (0..values).map(change).collect(),
+                replaces: Vec::new(),
+                body: None,
+            };
+            let (needs, witnesses, seen, after) = Default::default();
+            let handed = Handed {
+                write: Write::sign(&secret, PreviousHash::default(), update, None),
+                needs,
+                witnesses,
+                seen,
+                after,
+            };
+            let entry = Entry::sign(
+                &secret,
+                chain,
+                Position { stream: Stream::default(), n },
+                VersionVector::default(),
+                handed,
+            );
+            chain = entry.head();
+            entry
+        };
+        (1..=count).map(entry).collect()
+    }
+
+    #[test]
+    fn a_segment_that_is_cut_in_steps_ends_where_release_0_3_0_ends_it() {
+        for (count, values) in [(10, 1), (1500, 2), (600, 9), (400, 30), (60, 200)] {
+            let entries = entries(count, values);
+            let (taken, bytes) = Segment::seal_next(&entries);
+            assert_eq!(taken < entries.len(), count > 10);
+            assert!((taken, bytes) == cut_as_released(&entries), "{count} entries of {values} values");
+        }
     }
 }

@@ -1,8 +1,10 @@
 //! Reading back the updates that a log has gained since some vector.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use floodline_context::rows::{decode, number_in};
+use floodline_context::meter::{self, Work};
+use floodline_context::rows::{Rows, decode, number_in};
 use floodline_context::version::{HighWaterMarks, Position, VersionVector};
 use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, RecordId, Update, UpdateId};
@@ -10,9 +12,9 @@ use floodline_record::{DeviceId, RecordId, Update, UpdateId};
 use super::{ItemRow, Log, Offset, Overlap, Segment};
 use crate::Lane;
 
-/// One step of listing a device's writes stops after about this many items or records, or after reading this many updates.
+/// One step of listing a device's writes stops after about this many items or records, or after this many microseconds of decoding.
 const MAX_LISTED_ITEMS: usize = 256;
-const MAX_LISTED_UPDATES: usize = 20_000;
+const MAX_LISTING_TIME: u64 = 100_000;
 /// The fingerprints that a handheld keeps, in a quarter of a megabyte. It opens the other segments each time.
 const MAX_TOUCHED_ON_A_HANDHELD: usize = 1 << 16;
 
@@ -47,23 +49,55 @@ fn fingerprint(RecordId { writer, seq }: RecordId) -> u32 {
 }
 
 impl Touched {
-    fn by(segment: &Segment) -> Self {
-        let records = |is_create| {
-            let updates = segment.updates.iter().filter(|update| update.is_create() == is_create);
-            BTreeSet::from_iter(updates.map(|update| fingerprint(update.record()))).into_iter().collect()
+    pub fn of(created: impl Iterator<Item = RecordId>, edited: impl Iterator<Item = RecordId>) -> Self {
+        let sorted = |mut fingerprints: Vec<u32>| {
+            fingerprints.sort_unstable();
+            fingerprints.dedup();
+            fingerprints.into()
         };
-        Self { created: records(true), edited: records(false) }
+        Self { created: sorted(created.map(fingerprint).collect()), edited: sorted(edited.map(fingerprint).collect()) }
     }
 
-    /// The memory that it takes, in fingerprints.
-    fn len(&self) -> usize {
-        self.created.len() + self.edited.len() + size_of::<(Offset, Self)>() / size_of::<u32>()
+    pub fn by(segment: &Segment) -> Self {
+        let records =
+            |is_create| segment.updates.iter().filter(move |it| it.is_create() == is_create).map(|it| it.record());
+        Self::of(records(true), records(false))
     }
 
     /// A record has the id of its create. So a phone's own creates, which are most of what it asks about, open nothing.
-    fn may_have(&self, Sought { records, had, .. }: Sought) -> bool {
-        let is_among = |listed: &[u32], record| listed.binary_search(&fingerprint(record)).is_ok();
-        records.iter().any(|&it| is_among(&self.edited, it) || (is_among(&self.created, it) && !had.has(it)))
+    fn sought(Sought { records, had, .. }: Sought) -> Self {
+        Self::of(records.iter().copied().filter(|&record| !had.has(record)), records.iter().copied())
+    }
+
+    /// The memory that it takes, in fingerprints.
+    pub fn len(&self) -> usize {
+        self.created.len() + self.edited.len() + size_of::<(Offset, Self)>() / size_of::<u32>()
+    }
+
+    /// Whether both may create one record, or edit one.
+    pub fn meets(&self, other: &Self) -> bool {
+        [(&self.created, &other.created), (&self.edited, &other.edited)].into_iter().any(|(one, other)| {
+            let (few, many) = if one.len() < other.len() { (one, other) } else { (other, one) };
+            meter::count(Work::Item, few.len());
+            few.iter().any(|it| many.binary_search(it).is_ok())
+        })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct TouchedSegments {
+    by_offset: BTreeMap<Offset, Touched>,
+    /// The sum of their lengths.
+    length: usize,
+}
+
+impl TouchedSegments {
+    pub fn get(&self, offset: &Offset) -> Option<&Touched> {
+        self.by_offset.get(offset)
+    }
+
+    pub fn remove(&mut self, offset: &Offset) {
+        self.length -= self.by_offset.remove(offset).map_or(0, |touched| touched.len());
     }
 }
 
@@ -144,8 +178,8 @@ impl Log {
                 records.insert(update.record());
                 through.add(update.id);
             }
-            read += segment.updates.len();
-            if read >= MAX_LISTED_UPDATES || records.len() >= MAX_LISTED_ITEMS {
+            read += self.items[&offset].decoding_time();
+            if read >= MAX_LISTING_TIME || records.len() >= MAX_LISTED_ITEMS {
                 break;
             }
         }
@@ -215,8 +249,31 @@ impl Log {
         &self.floor.writers.heads
     }
 
-    fn may_touch(&self, offset: Offset, sought: Sought) -> bool {
-        self.touched.borrow().get(&offset).is_none_or(|touched| touched.may_have(sought))
+    /// Adds the last updates of each writer in the next `most` items that `cut` has. Returns where to go on from, if anywhere.
+    pub fn add_heads_within(
+        &self,
+        disk: &dyn Disk,
+        cut: &VersionVector,
+        from: Offset,
+        most: usize,
+        heads: &mut HighWaterMarks,
+    ) -> Option<Offset> {
+        let mut within = self.items_from(from).filter(|(_, item)| cut.has(item.span)).map(|(offset, _)| offset);
+        let rows = within.by_ref().take(most).filter_map(|at| disk.load::<ItemRow>(Table::Items, &at.to_be_bytes()));
+        rows.for_each(|row| heads.merge(&row.heads));
+        within.next()
+    }
+
+    fn may_touch(&self, offset: Offset, sought: &Touched) -> bool {
+        self.touched.borrow().get(&offset).is_none_or(|touched| touched.meets(sought))
+    }
+
+    /// Keeps the fingerprints of the segment at that offset, if there is room.
+    pub(super) fn note_touched(&self, offset: Offset, touched: impl FnOnce() -> Touched) {
+        let TouchedSegments { by_offset, length } = &mut *self.touched.borrow_mut();
+        if !by_offset.contains_key(&offset) && (self.handheld.is_none() || *length < MAX_TOUCHED_ON_A_HANDHELD) {
+            *length += by_offset.entry(offset).or_insert(touched()).len();
+        }
     }
 
     /// The camp positions that the editions in `vector` cover, counting only those from this offset on.
@@ -239,32 +296,33 @@ impl Log {
         readers: impl Fn(&Update) -> Vec<usize>,
     ) -> Vec<Option<Vec<Update>>> {
         let (mut unread, mut findings) = (BTreeSet::new(), Vec::new());
+        let sifted =
+            self.sifted().filter(|it| sought.is_some_and(|all| all.iter().all(|&sought| it.serves(self, sought))));
+        let kept_of = |offset, item| sifted.as_ref().and_then(|sifted| sifted.get(offset, item));
         for (reader, cut) in cuts.iter().enumerate() {
-            let lacked = self.items_from(0).filter(|&(offset, item)| {
-                !cut.has(item.span) && sought.is_none_or(|sought| self.may_touch(offset, sought[reader]))
-            });
+            let wanted = sought.map(|sought| Touched::sought(sought[reader]));
+            let may_have_some = |offset, item| match kept_of(offset, item) {
+                Some(kept) => !kept.is_empty(),
+                None => wanted.as_ref().is_none_or(|wanted| self.may_touch(offset, wanted)),
+            };
+            let lacked =
+                self.items_from(0).filter(|&(offset, item)| !cut.has(item.span) && may_have_some(offset, item));
             let lacked = Vec::from_iter(lacked.map(|(offset, _)| offset));
             let covered = lacked.first().map(|&first| self.covered_from(disk, first, cut)).unwrap_or_default();
             findings.push(Findings { covered, ..Findings::default() });
             unread.extend(lacked);
         }
-        let mut room = match self.handheld {
-            Some(_) => MAX_TOUCHED_ON_A_HANDHELD.saturating_sub(self.touched.borrow().values().map(Touched::len).sum()),
-            None => usize::MAX,
-        };
         for offset in unread {
-            let Some(segment) = self.contents(disk, offset) else { continue };
             let item = &self.items[&offset];
-            if sought.is_some() && item.sealed && room > 0 {
-                let mut touched = self.touched.borrow_mut();
-                touched.entry(offset).or_insert_with(|| {
-                    let new = Touched::by(&segment);
-                    room = room.saturating_sub(new.len());
-                    new
-                });
+            let kept = kept_of(offset, item);
+            let segment = if kept.is_none() { self.contents(disk, offset) } else { None };
+            if let Some(segment) = segment.as_ref().filter(|_| sought.is_some() && item.sealed) {
+                self.note_touched(offset, || Touched::by(segment));
             }
             let overlap = if self.cuts.is_empty() { Overlap::default() } else { Overlap::at(disk, offset) };
-            let entries = segment.entries().zip(segment.camp_positions());
+            let whole = segment.iter().flat_map(|segment| segment.entries().zip(segment.camp_positions()));
+            let kept = kept.into_iter().flatten().map(|(n, position, update)| ((*n, Arc::as_ref(update)), *position));
+            let entries = whole.chain(kept);
             for ((n, update), position) in entries.filter(|&((n, _), _)| n >= item.new_from && !overlap.was_known(n)) {
                 for reader in readers(update).into_iter().filter(|&it| n > cuts[it].get(item.span.stream)) {
                     let found = &mut findings[reader];
@@ -350,7 +408,7 @@ mod tests {
         }
         assert_eq!([1, 2, 3, 4].map(|seq| count(&mut log, &disk, seq)), [2, 1, 1, 0]);
         let (cut, records, had) = (&VersionVector::default(), &[record(1)].into(), &HighWaterMarks::default());
-        let opened = (0..4).filter(|&offset| log.may_touch(offset, Sought { cut, records, had }));
+        let opened = (0..4).filter(|&offset| log.may_touch(offset, &Touched::sought(Sought { cut, records, had })));
         assert_eq!(opened.collect::<Vec<_>>(), [0, 2]);
     }
 

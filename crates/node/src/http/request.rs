@@ -88,7 +88,8 @@ impl Client {
     }
 
     pub async fn ask(self, request: Request) -> Outcome {
-        if !crate::turns::is_heavy(&request) {
+        // Only these may be turned away when the shelter is overloaded.
+        if !matches!(request, Request::Search(_) | Request::List(_)) {
             return self.ask_now(request).await;
         }
         let (handle, asking) = (self.handle.clone(), self.ask_now(request));

@@ -322,7 +322,8 @@ impl Replica {
         let mut own = self.log.vector().clone();
         own.retain(|stream, _| stream.0.device == self.me.device);
         if self.log.loose_spans().filter(|span| own.has(*span)).nth(WORTH_SEALING).is_some() {
-            self.seal(&own);
+            self.sealer.seal(crate::camp::sealer::parts!(self), &own);
+            self.sealer.hurry(crate::camp::sealer::parts!(self));
         }
         match self.duty {
             Duty::Member { link, .. } if link == id => return Ok(()),

@@ -5,4 +5,5 @@ pub(crate) mod discovery;
 pub(crate) mod election;
 pub(crate) mod join_queue;
 pub(crate) mod repeater;
+pub(crate) mod sealer;
 pub(crate) mod sealing;

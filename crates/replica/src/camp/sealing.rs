@@ -5,19 +5,22 @@ use floodline_disk::Table;
 use floodline_record::Writer;
 use rand_chacha::rand_core::RngCore;
 
-use crate::bodies::{BodyStore, remains};
+use super::sealer::parts;
+use crate::bodies::BodyStore;
+use crate::context::Context;
 use crate::custody::COPIES;
 use crate::custody::holdings::Lane;
+use crate::hub::Hub;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, SyncMessage};
-use crate::link::{LOCAL, Link};
+use crate::link::{LOCAL, Link, Links};
 use crate::log::{Entry, Segment, forks};
 use crate::repair::Orphans;
 use crate::storage::eviction::Use;
 use crate::storage::log_holes::Holes;
 use crate::storage::rows::Rows;
 use crate::timers::Timer;
-use crate::version::{Position, Stream, VersionVector};
+use crate::version::{Stream, VersionVector};
 use crate::{Millis, Replica};
 
 /// Loose entries are sealed at this size even with no contact in sight, which bounds the memory that sealing takes.
@@ -31,6 +34,13 @@ pub(crate) const URGENT_SEAL: Millis = Millis::seconds(1);
 const PARKED_AFTER: Millis = Millis::minutes(5);
 /// And this soon, while the camp has to rely on a keeper that takes segments only.
 pub(crate) const LEAN_SEAL: Millis = Millis(500);
+
+/// A keeper that was behind when a seal was announced has since been sent more of its entries, which are still loose there.
+pub(crate) fn tell_keepers(cx: &mut Context, hub: &Hub, links: &mut Links, sealed_late: VersionVector) {
+    for &keeper in hub.keepers.iter().filter(|_| !sealed_late.is_empty()) {
+        links.send(cx, keeper, SyncMessage::Sealed(sealed_late.clone()));
+    }
+}
 
 impl Replica {
     /// Adds a whole entry to the log.
@@ -48,7 +58,7 @@ impl Replica {
 
         let limit = MAX_LOOSE_BYTES.min(self.cx.disk.capacity() / 16);
         // A keeper seals when its hub does, unless the hub has far more room than it.
-        if self.cx.disk.bytes(Table::Loose) > if self.duty.is_sequencing() { limit } else { limit + limit / 2 } {
+        if self.sealer.unclaimed_bytes(&self.cx) > if self.duty.is_sequencing() { limit } else { limit + limit / 2 } {
             self.cx.timers.set(Timer::Seal, self.cx.now);
         }
         if self.hub.keepers.iter().any(|&keeper| self.exchanges.follows_lean(keeper) == Some(true)) {
@@ -94,7 +104,7 @@ impl Replica {
         }
     }
 
-    /// Seals every loose entry, and then adds the segments that thin links have brought meanwhile.
+    /// Sets about sealing every loose entry, and then adds the segments that thin links have brought meanwhile.
     pub(crate) fn seal_all(&mut self) {
         self.cx.timers.cancel(Timer::Seal);
         self.last_seal = self.cx.now;
@@ -104,7 +114,7 @@ impl Replica {
             self.batch.note_seal(self.cx.now, interval);
         }
         let through = self.log.vector().clone();
-        self.seal(&through);
+        self.sealer.seal(parts!(self), &through);
         // A keeper may have loose entries that reached this hub only as a segment, with no bodies.
         for keeper in self.hub.keepers.clone() {
             let Some(exchange) = self.exchanges.get_mut(&keeper) else { continue };
@@ -143,25 +153,7 @@ impl Replica {
         let Some(hub) = self.links.upstream.and_then(|hub| self.links.peer(hub)).map(|hub| hub.device) else { return };
         let mut through = self.log.vector().clone();
         through.retain(|stream, _| stream.0.device != hub);
-        self.seal(&through);
-    }
-
-    pub(crate) fn seal(&mut self, through: &VersionVector) {
-        let streams = self.log.loose_streams().into_iter().map(|stream| Position { stream, n: through.get(stream) });
-        let segments: Vec<_> = streams.flat_map(|through| self.log.seal(&mut *self.cx.disk, through)).collect();
-        if segments.is_empty() {
-            return;
-        }
-        segments
-            .iter()
-            .for_each(|entries| self.body_store.wrap(&mut *self.cx.disk, &self.membership, entries, self.cx.now));
-        segments.iter().for_each(|entries| self.pasts.keep(&mut *self.cx.disk, entries));
-        self.exchanges.rewind_feeds();
-        remains::review_remains_soon(&mut self.cx, self.me.role);
-        self.exchanges.invalidate_offers();
-        if self.exchanges.has_contact() {
-            self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
-        }
+        self.sealer.seal(parts!(self), &through);
     }
 
     pub(crate) fn review_floor(&mut self) {
@@ -171,6 +163,7 @@ impl Replica {
         }
         tracing::warn!("started the log again, since what it had let go of is no longer safe elsewhere");
         self.seal_all();
+        self.sealer.finish(parts!(self));
         self.hang_up_all();
         self.log.fold_all(&mut self.cx);
         let disk = &mut *self.cx.disk;

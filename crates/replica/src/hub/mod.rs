@@ -21,6 +21,7 @@ mod parts;
 mod placed_elsewhere;
 pub(crate) mod questions;
 mod refused;
+mod replays;
 mod runs;
 #[cfg(test)]
 mod scaling_tests;
@@ -51,7 +52,8 @@ pub(crate) use self::lost_spans::LostSpans;
 use self::own_bodies::AwaitedBodies;
 pub(crate) use self::own_receipts::{ReceiptSigner, signer};
 use self::parts::Outgoing;
-use self::subscription::{Replays, Subscription};
+use self::replays::Replays;
+use self::subscription::Subscription;
 pub(crate) use self::unshown::{MAX_NAMED, StandIns};
 pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
@@ -231,7 +233,7 @@ impl Hub {
         self.unreleased.forget(id);
         self.whole_copies.forget(id);
         self.parked.remove(&id);
-        self.replays.queued.remove(&id);
+        self.replays.dismiss(id);
         self.ledger.forget(id, member.device);
         if member.holds_data {
             // The camp may be a copy short now.

@@ -85,6 +85,9 @@ impl Replica {
             // Somebody is waiting now.
             self.retry_parked(true);
         }
+        if self.hub.replays.hold(id, number, query) {
+            return Ok(());
+        }
         let live = matches!(self.hub.subscription(id)?, Subscription::Live(_));
         if let (NO_REQUEST, Query::Search(search)) = (number, query) {
             let answer = take_repeated_search(&mut self.cx, &self.log, &mut self.fetch_requests, search);
@@ -234,7 +237,7 @@ impl Replica {
             Query::List(list) => {
                 let (records, next) = self.log.list(disk, list, &self.membership);
                 if list.window.is_some() && self.log.index().has_lists_to_save() && !self.is_read_only {
-                    self.fold_soon();
+                    self.log.fold_soon(&mut self.cx);
                 }
                 shortened(Answer::Page { records, next, scope }, MAX_ANSWER_BYTES, |_| 0)
             }

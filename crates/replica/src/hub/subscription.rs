@@ -6,6 +6,7 @@ use std::sync::Arc;
 use floodline_disk::Disk;
 use floodline_record::{DeviceId, Record, RecordId, Update, UpdateId};
 
+use super::replays::Reader;
 use super::{Hub, Member};
 use crate::context::Context;
 use crate::link::fault::Fault;
@@ -36,12 +37,6 @@ const IDLE_REFRESH: Millis = Millis::hours(6);
 const AFRESH_AFTER: Millis = Millis::minutes(2);
 /// One look at the parked subscriptions does for all the writes that are placed in this long.
 const RETRY_PARKED_AFTER: Millis = Millis::seconds(2);
-/// A cache that lacks more positions than this may have to wait, and share one reading of the log with others.
-const LONG_REPLAY: u64 = 2048;
-/// The pause after such a reading is a millisecond for this many positions, which is twice what a phone takes over them.
-const POSITIONS_PER_PAUSED_MS: u64 = 20;
-/// On a slower device, the pause is this many times as long as the reading took, up to that span.
-const PAUSE_PER_READING: (u64, Millis) = (3, Millis::seconds(10));
 /// Bounds the memory for the records that all members' caches follow.
 pub(super) const MAX_WATCHED: usize = 1 << 20;
 /// The leases that a shelter, or a smaller hub, feeds before it holds members to even shares. They take its memory, and
@@ -90,76 +85,27 @@ pub(crate) fn missed(
     has: &HighWaterMarks,
     floor: &VersionVector,
 ) -> Option<Vec<Update>> {
-    missed_by_each(disk, log, &[(subscribe, has)], floor).remove(0)
+    missed_by_each(disk, log, &[Sought { cut: &subscribe.vector, records: &followed_by(subscribe), had: has }], floor)
+        .remove(0)
 }
 
-/// The same for several caches, in one reading of the log.
+/// A cache's own records and its leases.
+pub(crate) fn followed_by(cache: &Subscribe) -> BTreeSet<RecordId> {
+    cache.records().chain(cache.lent.iter().copied()).collect()
+}
+
+/// As `missed`, for several caches in one reading of the log.
 fn missed_by_each(
     disk: &dyn Disk,
     log: &IndexedLog,
-    caches: &[(&Subscribe, &HighWaterMarks)],
+    caches: &[Sought],
     floor: &VersionVector,
 ) -> Vec<Option<Vec<Update>>> {
-    let wanted = caches.iter().map(|(cache, _)| {
-        let records = || BTreeSet::from_iter(cache.records().chain(cache.lent.iter().copied()));
-        log.peer_meets(&cache.vector, floor).then(records)
-    });
-    let wanted = Vec::from_iter(wanted);
-    let sought = caches.iter().zip(&wanted).filter_map(|(&(cache, had), records)| {
-        Some(Sought { cut: &cache.vector, records: records.as_ref().filter(|it| !it.is_empty())?, had })
-    });
-    let mut found = log.missed_by_each(disk, &Vec::from_iter(sought), |_| true).into_iter();
-    wanted.iter().map(|it| if it.as_ref()?.is_empty() { Some(Vec::new()) } else { found.next()? }).collect()
-}
-
-/// How many of the log's positions a cache lacks.
-fn lag(log: &IndexedLog, cache: &Subscribe) -> u64 {
-    log.vector().iter().map(|(stream, n)| u64::from(n.saturating_sub(cache.vector.get(stream)))).sum()
-}
-
-/// The members that have to wait for a reading of the log. When a camp changes hubs they all subscribe within seconds,
-/// and a reading for each would leave the hub no time for anything else.
-#[derive(Default)]
-pub(crate) struct Replays {
-    pub queued: BTreeSet<LinkId>,
-    next: Millis,
-    /// When the last long reading began, until the clock has moved on and shown how long it took.
-    began: Option<Millis>,
-}
-
-impl Replays {
-    fn note_reading(&mut self, cx: &mut Context, positions: u64) {
-        self.next = cx.now + Millis(positions / POSITIONS_PER_PAUSED_MS).min(RETRY_PARKED_AFTER);
-        self.began = Some(cx.now);
-        cx.timers.set(Timer::Review, cx.now + Millis(1));
-    }
-
-    fn note_time(&mut self, now: Millis) {
-        if let Some(began) = self.began.take_if(|began| *began < now) {
-            self.next = self.next.max(now + Millis((now - began).0 * PAUSE_PER_READING.0).min(PAUSE_PER_READING.1));
-        }
-    }
-
-    fn is_paused(&mut self, now: Millis) -> bool {
-        self.note_time(now);
-        now < self.next
-    }
-
-    /// Returns whether the next look at the parked subscriptions has been put off until the pause ends.
-    pub fn put_off(&mut self, cx: &mut Context) -> bool {
-        self.is_paused(cx.now).then(|| cx.timers.set(Timer::Parked, self.next)).is_some()
-    }
-
-    /// Returns whether the member has been queued.
-    fn defer(&mut self, cx: &mut Context, log: &IndexedLog, id: LinkId, cache: &Subscribe) -> bool {
-        let must_wait =
-            self.is_paused(cx.now) && id != LOCAL && (self.queued.contains(&id) || lag(log, cache) > LONG_REPLAY);
-        if must_wait {
-            self.queued.insert(id);
-            cx.timers.set(Timer::Parked, self.next);
-        }
-        must_wait
-    }
+    let are_readable = Vec::from_iter(caches.iter().map(|cache| log.peer_meets(cache.cut, floor)));
+    let caches = || caches.iter().zip(&are_readable).map(|(cache, is_readable)| is_readable.then_some(*cache));
+    let sought = Vec::from_iter(caches().flatten().filter(|cache| !cache.records.is_empty()));
+    let mut found = log.missed_by_each(disk, &sought, |_| true).into_iter();
+    caches().map(|cache| if cache?.records.is_empty() { Some(Vec::new()) } else { found.next()? }).collect()
 }
 
 /// What a cache at that vector needs in order to keep `leases` of which it is sent no copies, and to tell which of
@@ -184,6 +130,18 @@ pub(crate) fn missed_by_leases(
 impl Hub {
     pub(super) fn subscription(&mut self, id: LinkId) -> Result<&mut Subscription, Fault> {
         self.members.get_mut(&id).map(|member| &mut member.subscription).ok_or(Fault::OutOfTurn)
+    }
+
+    fn park(&mut self, id: LinkId, subscribe: Subscribe, now: Millis) {
+        self.parked.entry(id).or_insert(now);
+        self.members.entry(id).and_modify(|member| member.subscription = Subscription::Parked(subscribe));
+    }
+
+    /// The caller must try the subscription, which puts it back.
+    fn unpark(&mut self, id: LinkId) -> Option<Subscribe> {
+        let slot = self.subscription(id).ok().filter(|it| matches!(it, Subscription::Parked(_)))?;
+        let Subscription::Parked(parked) = std::mem::replace(slot, Subscription::None) else { return None };
+        Some(parked)
     }
 
     pub(super) fn watch(&mut self, id: LinkId, record: RecordId) -> Result<(), Fault> {
@@ -292,8 +250,7 @@ impl Replica {
         self.hub.members.entry(id).and_modify(|member| member.subscribed_with = fingerprint);
         self.send(id, ToMember::Subscribed(fingerprint));
         if self.hub.replays.defer(&mut self.cx, &self.log, id, &subscribe) {
-            self.hub.parked.insert(id, self.cx.now);
-            *self.hub.subscription(id)? = Subscription::Parked(subscribe);
+            self.hub.park(id, subscribe, self.cx.now);
         } else {
             self.try_subscriptions(vec![(id, subscribe)]);
         }
@@ -318,23 +275,57 @@ impl Replica {
             || (is_ready && subscribe.past.as_ref().is_some_and(|past| past.is_in(&self.log)))
     }
 
+    /// Those that need a long reading of the log stay parked until `go_on_replaying` has done that.
     fn try_subscriptions(&mut self, subscriptions: Vec<(LinkId, Subscribe)>) {
-        let (mut verdicts, mut replayed) = (Vec::new(), Vec::new());
-        for (id, subscribe) in &subscriptions {
-            self.hub.replays.queued.remove(id);
-            let is_sure = is_sure_of(&mut self.cx, &self.log, &mut self.links, *id, &subscribe.beyond);
-            let may_replay = is_sure && includes(&self.log, subscribe);
-            verdicts.push((is_sure, may_replay));
-            replayed.extend(may_replay.then_some((subscribe, &subscribe.own)));
+        let (mut verdicts, mut readers) = (Vec::new(), Vec::new());
+        for &(id, ref cache) in &subscriptions {
+            self.hub.replays.queued.remove(&id);
+            let is_sure = is_sure_of(&mut self.cx, &self.log, &mut self.links, id, &cache.beyond);
+            let may_replay = is_sure && includes(&self.log, cache);
+            verdicts.push(is_sure);
+            let may_lapse = || {
+                cache.lent.len() > if self.log.index().is_complete() { MAX_RESENT_LEASES } else { 0 }
+                    || self.lost_spans.meets(&self.log, &cache.vector)
+            };
+            let needs_log = may_replay || (is_sure && may_lapse() && self.could_serve(id, cache));
+            if needs_log && self.log.peer_meets(&cache.vector, self.log.floor()) {
+                let device = self.hub.members[&id].device;
+                readers.push(Reader { id, device, cache, records: followed_by(cache), may_replay });
+            }
         }
-        let lags = replayed.iter().map(|(cache, _)| lag(&self.log, cache));
-        if let Some(lag) = lags.max().filter(|&lag| lag > LONG_REPLAY) {
-            self.hub.replays.note_reading(&mut self.cx, lag);
+        let waiting = self.hub.replays.prepare(&mut self.cx, &self.log, &readers);
+        readers.retain(|reader| reader.may_replay && !waiting.contains(&reader.id));
+        let sought = readers.iter().map(|Reader { id, cache, records, .. }| Sought {
+            cut: self.hub.replays.cut_of(*id, cache),
+            records,
+            had: &cache.own,
+        });
+        let found = missed_by_each(&*self.cx.disk, &self.log, &Vec::from_iter(sought), self.log.floor());
+        let mut found = BTreeMap::from_iter(readers.into_iter().map(|reader| reader.id).zip(found));
+        for ((id, subscribe), is_sure) in subscriptions.into_iter().zip(verdicts) {
+            if !waiting.contains(&id) {
+                self.try_subscription(id, subscribe, is_sure, found.remove(&id).flatten());
+            } else {
+                self.hub.park(id, subscribe, self.cx.now);
+            }
         }
-        let mut found = missed_by_each(&*self.cx.disk, &self.log, &replayed, self.log.floor()).into_iter();
-        for ((id, subscribe), (is_sure, may_replay)) in subscriptions.into_iter().zip(verdicts) {
-            let updates = may_replay.then(|| found.next()).flatten().flatten();
-            self.try_subscription(id, subscribe, is_sure, updates);
+    }
+
+    /// Takes the next step for the members that wait for a reading of the log, or all the steps if it `is_urgent`.
+    pub(crate) fn go_on_replaying(&mut self, is_urgent: bool) {
+        loop {
+            if let Some(prepared) = self.hub.replays.go_on(&mut self.cx, &self.log, is_urgent) {
+                let due = prepared.members.iter().filter_map(|&id| Some((id, self.hub.unpark(id)?))).collect();
+                self.try_subscriptions(due);
+            }
+            if !is_urgent || !self.hub.replays.is_at_work() {
+                break;
+            }
+        }
+        for (id, queries) in self.hub.replays.take_answerable() {
+            if let Err(fault) = queries.iter().try_for_each(|(number, query)| self.query(id, *number, query)) {
+                self.drop_link(id, fault);
+            }
         }
     }
 
@@ -356,6 +347,7 @@ impl Replica {
             let all: BTreeSet<_> = exact.into_iter().chain(inexact.iter().copied()).collect();
             lent.retain(|record| !all.contains(record));
             let mut feed = Feed { owed: inexact.into_iter().collect(), ..Feed::default() };
+            feed.owed.extend(self.hub.replays.forget(id));
             feed.gathered = updates.into_iter().flatten().map(Arc::new).collect();
             if !has_updates {
                 // Copies are the only way up from below the floor.
@@ -428,23 +420,20 @@ impl Replica {
 
     /// The log has grown, or copies have come, so parked subscriptions may be able to start.
     pub(crate) fn retry_parked(&mut self, copies_too: bool) {
-        self.hub.replays.note_time(self.cx.now);
         let mut due = Vec::new();
         for id in self.hub.parked.clone().into_keys() {
             let Some(Subscription::Parked(parked)) = self.hub.members.get(&id).map(|member| &member.subscription)
             else {
                 continue;
             };
+            if self.hub.replays.is_at_work_for(id) {
+                continue;
+            }
             let worth_trying = copies_too
                 || (self.could_serve(id, parked)
                     && (!parked.needs_copies || parked.records().next().is_none())
                     && !self.hub.replays.defer(&mut self.cx, &self.log, id, parked));
-            if worth_trying
-                && let Ok(slot) = self.hub.subscription(id)
-                && let Subscription::Parked(parked) = std::mem::replace(slot, Subscription::None)
-            {
-                due.push((id, parked));
-            }
+            due.extend(worth_trying.then(|| self.hub.unpark(id)).flatten().map(|parked| (id, parked)));
         }
         self.try_subscriptions(due);
     }

@@ -184,9 +184,9 @@ impl IndexedLog {
         }
     }
 
-    /// See [`Log::seal`].
-    pub fn seal(&mut self, disk: &mut dyn Disk, through: Position) -> Vec<Vec<Entry>> {
-        self.log.seal(disk, through)
+    /// See [`Log::store_sealed`].
+    pub fn store_sealed(&mut self, disk: &mut dyn Disk, entries: &[Entry], bytes: &[u8]) -> bool {
+        self.log.store_sealed(disk, entries, bytes)
     }
 
     /// Carries on from a peer's base, without the summaries below it. No record is exact any more.
@@ -220,6 +220,13 @@ impl IndexedLog {
     pub fn put_back(&mut self, disk: &mut dyn Disk, segment: &Segment, bytes: &[u8]) {
         assert!(self.log.vector().has(segment.span), "a slice that is put back is already in the vector");
         self.log.put_back(disk, segment, bytes);
+    }
+
+    /// The pause between steps is when the host serves its clients.
+    pub fn fold_soon(&self, cx: &mut Context) {
+        if self.index.has_work() {
+            cx.timers.set(crate::timers::Timer::Fold, cx.now + Millis(1));
+        }
     }
 
     /// Stores a few milliseconds' worth of the updates that the index has only in memory.

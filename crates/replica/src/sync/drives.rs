@@ -280,6 +280,7 @@ impl Replica {
                     // A segment is not loaded ahead of a loose entry that it depends on.
                     if !self.is_read_only && self.cx.disk.bytes(Table::Loose) > 0 {
                         self.seal_all();
+                        self.sealer.finish(crate::camp::sealer::parts!(self));
                     }
                     loaded = self.log.vector().clone();
                     self.orphans.spans().for_each(|span| loaded.raise(span.stream, span.last));

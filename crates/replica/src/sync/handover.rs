@@ -225,7 +225,9 @@ impl Replica {
             return;
         }
         let Some(sent) = self.exchanges[&id].feeding.as_ref().map(|feeding| feeding.sent().clone()) else { return };
-        self.seal(&self.log.vector().beyond(&sent));
+        let unsent = self.log.vector().beyond(&sent);
+        self.sealer.seal(crate::camp::sealer::parts!(self), &unsent);
+        self.sealer.finish(crate::camp::sealer::parts!(self));
         self.sheltered.find(&self.gossip, &self.membership, &self.log);
         let listed = self.sealed_writes().blocked(&sent);
         if !listed.is_empty() {

@@ -388,11 +388,13 @@ impl Replica {
         }
         if bond == Bond::Far {
             self.seal_all();
+            self.sealer.hurry(crate::camp::sealer::parts!(self));
             self.close_inquiry();
         } else if bond == Bond::Thin
             || self.duty.is_without_hub(self.cx.now, &self.membership, &self.outbox, &self.hearing, &self.links)
         {
             self.seal_all();
+            self.sealer.hurry(crate::camp::sealer::parts!(self));
         }
         self.publish_holdings();
     }
@@ -682,7 +684,9 @@ impl Replica {
             }
             SyncMessage::Base(base, holes, rest) => self.take_base(id, Base::with_trailer((*base, rest)), &holes)?,
             SyncMessage::Entry(mut entry) => self.take_entry(id, &mut entry)?,
-            SyncMessage::Sealed(through) if self.links.upstream == Some(id) => self.seal(&through),
+            SyncMessage::Sealed(through) if self.links.upstream == Some(id) => {
+                self.sealer.seal(crate::camp::sealer::parts!(self), &through)
+            }
             SyncMessage::Sealed(through) if exchange.is_via_headquarters => {
                 self.rounds.favour(self.cx.now, id);
                 self.hints.hurry_positions(&mut self.cx, &mut self.links, &through)
@@ -928,7 +932,7 @@ impl Replica {
                 exchange.has_new_asks = false;
                 exchange.loading.start_afresh();
             }
-            if !exchange.drained && !more && exchange.outgoing.is_none() {
+            if !exchange.drained && !more && exchange.outgoing.is_none() && !self.sealer.keeps_a_contact_waiting() {
                 exchange.drained = true;
                 exchange.ration.finish_sending();
                 self.send(id, SyncMessage::Drained);
@@ -991,7 +995,9 @@ impl Replica {
         }
         if exchange.bond == Bond::Thin {
             let wanted = exchange.loading.next_wanted();
-            let first = self.next_summaries(id).or_else(|| self.exchanges.say_drained(id));
+            let first = self
+                .next_summaries(id)
+                .or_else(|| (!self.sealer.keeps_a_contact_waiting()).then(|| self.exchanges.say_drained(id))?);
             if first.is_some() || self.cx.now < self.links.get(&id)?.pacer.as_ref()?.next_extra() {
                 return first;
             }
@@ -1040,7 +1046,9 @@ impl Replica {
                     return Some(other);
                 }
             }
-            let summaries = self.next_summaries(id).or_else(|| self.exchanges.say_summaries_sent(id));
+            let summaries = self
+                .next_summaries(id)
+                .or_else(|| (!self.sealer.keeps_a_contact_waiting()).then(|| self.exchanges.say_summaries_sent(id))?);
             return summaries.or_else(|| self.exchanges.announce_unasked(id));
         }
         // Once the backlog is through, what is new is small, and a receipt should not wait behind it.

@@ -695,7 +695,9 @@ impl Replica {
         self.last_segment.restart(&mut self.cx);
         self.log_grew(growth);
         // A cache that was ahead of the log can be given these updates only now.
+        self.go_on_replaying(true);
         self.retry_parked(true);
+        self.go_on_replaying(true);
         self.log.pass_over_last(&mut self.cx);
         self.refresh_members(true);
         self.refuse_carry();
