@@ -5,7 +5,7 @@ use std::sync::Arc;
 use floodline_context::Checks;
 use floodline_context::fault::Fault;
 use floodline_context::meter;
-use floodline_context::version::{Position, VersionVector};
+use floodline_context::version::{Position, Span, VersionVector};
 use floodline_context::workers::{Job, Workers};
 use floodline_fleet::Role;
 use floodline_membership::Membership;
@@ -43,6 +43,11 @@ pub enum Verification {
 pub fn check_right_to_settle(membership: &Membership, update: &Update) -> Result<(), Fault> {
     let writer = update.settles().and_then(|_| membership.get(update.id.writer.device));
     if writer.is_some_and(|it| it.role != Role::Shelter) { Err(Fault::Forged) } else { Ok(()) }
+}
+
+/// How many ordinary updates take as long to decode as this segment. A bulky update is like many.
+fn size_in_updates(span: Span, bytes: &[u8]) -> u32 {
+    span.last.saturating_sub(span.first).max((bytes.len() / 16) as u32)
 }
 
 fn unpacked(packed: &[u8]) -> Result<Vec<Update>, Fault> {
@@ -93,7 +98,7 @@ impl Verifying {
         workers: &Workers,
     ) -> Job<Result<Verification, Fault>> {
         if let (Some(segment), decoding) = meter::apart(|| Segment::recall(bytes, &membership.checks)) {
-            if updates.is_none() && !workers.take_on(segment.span.last - segment.span.first) {
+            if updates.is_none() && !workers.take_on(size_in_updates(segment.span, bytes)) {
                 decoding.charge();
             }
             return Job::Done(Ok(Verification::Passed(segment)));
@@ -110,7 +115,7 @@ impl Verifying {
         match updates {
             Some(updates) => Job::Done(Self::of_updates(updates, sealed)),
             None => {
-                let count = sealed.span.last.saturating_sub(sealed.span.first);
+                let count = size_in_updates(sealed.span, bytes);
                 workers.start(count, move || Self::of_updates(unpacked(&sealed.packed)?, sealed))
             }
         }

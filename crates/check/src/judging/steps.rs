@@ -5,8 +5,9 @@ use std::time::Duration;
 use super::Judge;
 use crate::{Clause, Verdict};
 
-/// The most that one step may cost, in the time of a server.
-pub const MAX_STEP: Duration = Duration::from_secs(10);
+/// The most that one step may cost, in the time of a server. A phone that is five times slower then still answers before a
+/// request gives up on it, which is after three seconds.
+pub const MAX_STEP: Duration = Duration::from_millis(500);
 
 impl Judge<'_> {
     pub(super) fn check_steps(&self, verdict: &mut Verdict) {
