@@ -216,6 +216,7 @@ impl Sealer {
     /// Returns false if it has to wait for a worker, which it does itself if it `is_urgent`.
     fn step(&mut self, parts: &mut Parts, is_urgent: bool) -> bool {
         let Some(seal) = self.seals.front_mut() else { return true };
+        let _part = crate::meter::part(&Timer::Seal);
         let next = match std::mem::replace(&mut seal.stage, Stage::Queued) {
             Stage::Queued => {
                 let ends = parts

@@ -205,6 +205,7 @@ impl Replays {
         } else if !is_urgent && !self.pace.is_due(cx) {
             return None;
         }
+        let _part = crate::meter::part(&Timer::Parked);
         if let Some((&id, comparison)) = self.comparisons.iter_mut().find(|(_, it)| !it.is_finished()) {
             comparison.step(cx, log);
             self.pace.note_step(cx);

@@ -134,7 +134,10 @@ fn a_truck_is_not_told_that_it_has_everything_while_a_worker_is_sealing() {
     bed.wait(Millis::seconds(3));
     check_in(&mut bed, DESK, 1);
     let is_drained = |bed: &Testbed| bed.devices[1].exchanges.values().any(|exchange| exchange.is_drained());
-    assert!(bed.devices[1].log.vector().is_empty() && !is_drained(&bed));
+    assert_eq!(
+        (bed.devices[DESK].log.loose_spans().count(), bed.devices[1].log.vector().total(), is_drained(&bed)),
+        (401, 0, false)
+    );
 
     bed.devices[DESK].cx.workers = Workers::default();
     held.try_recv().unwrap()();
