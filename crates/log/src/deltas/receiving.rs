@@ -50,6 +50,8 @@ impl Receiving {
                 let restored = Restored { bytes: outcome.stored.clone(), updates: None };
                 (Course { model_bytes: outcome.model_bytes, ..course }, restored)
             }
+            // A simulated receiver now learns the deltas that it was spared, for which it has been charged already.
+            None if checks.is_shared() => meter::apart(|| course.decode_last(model_bytes)).0?,
             None => course.decode_last(model_bytes)?,
         };
         self.course = Some(course).filter(|course| course.model_bytes <= model_bytes);

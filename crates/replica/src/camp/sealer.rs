@@ -22,8 +22,8 @@ use crate::timers::Timer;
 use crate::version::{Position, VersionVector};
 use crate::workers::{Job, Pace};
 
-/// Sealing this much takes a few milliseconds, and is done at once.
-const QUICK_BYTES: u64 = 32 << 10;
+/// This much is sealed at once. That takes about ten milliseconds, and frees room that a small disk cannot wait for.
+const QUICK_BYTES: u64 = 128 << 10;
 const ENTRIES_LOADED_A_STEP: usize = 512;
 /// A contact is kept waiting for about one ordinary seal at most: this many bytes of entries, with this much in their summaries.
 const MOST_BEFORE_A_CONTACT: (u64, usize) = (3 << 20, 384 << 10);

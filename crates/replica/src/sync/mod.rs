@@ -182,6 +182,8 @@ pub(crate) struct Exchange {
     has_skipped: bool,
     /// The ends of some streams are left for the next contact to compare.
     has_tips_left: bool,
+    /// Feeding began while the entries that the peer has come for were still being sealed.
+    awaits_seal: bool,
     /// Segments travel from one camp to another by this link.
     is_on_route: bool,
     /// A handheld or a drone that is behind skips ahead once it has had no segment for a while. A trickle of the old ones
@@ -464,6 +466,7 @@ impl Replica {
             receipts_wanted: BTreeSet::new(),
             has_skipped: false,
             has_tips_left: false,
+            awaits_seal: false,
             is_on_route,
             takes_from_transit: is_on_route && (is_firm || self.transit.needs.is_stalled(self.cx.now)),
             has_asked_to_relay: false,
@@ -979,6 +982,9 @@ impl Replica {
     /// relayed segments, and bodies, in that order. A few notices and the bodies that custody needs may go ahead of the summaries.
     /// A rationed pass gives notices and other bodies only their ration, and a thin link sends them only after all summaries.
     pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
+        if self.is_awaiting_seal(id) {
+            return None;
+        }
         let exchange =
             self.exchanges.get(&id).filter(|exchange| exchange.joined && self.links.has_compared_memberships(id))?;
         if self.cx.now < exchange.yields_until {
@@ -995,9 +1001,7 @@ impl Replica {
         }
         if exchange.bond == Bond::Thin {
             let wanted = exchange.loading.next_wanted();
-            let first = self
-                .next_summaries(id)
-                .or_else(|| (!self.sealer.keeps_a_contact_waiting()).then(|| self.exchanges.say_drained(id))?);
+            let first = self.next_summaries(id).or_else(|| self.exchanges.say_drained(id));
             if first.is_some() || self.cx.now < self.links.get(&id)?.pacer.as_ref()?.next_extra() {
                 return first;
             }
@@ -1046,9 +1050,7 @@ impl Replica {
                     return Some(other);
                 }
             }
-            let summaries = self
-                .next_summaries(id)
-                .or_else(|| (!self.sealer.keeps_a_contact_waiting()).then(|| self.exchanges.say_summaries_sent(id))?);
+            let summaries = self.next_summaries(id).or_else(|| self.exchanges.say_summaries_sent(id));
             return summaries.or_else(|| self.exchanges.announce_unasked(id));
         }
         // Once the backlog is through, what is new is small, and a receipt should not wait behind it.

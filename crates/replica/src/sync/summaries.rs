@@ -434,6 +434,8 @@ impl Replica {
         };
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             exchange.overtakers = overtakers;
+            let takes_segments_only = exchange.bond != Bond::Camp || exchange.is_on_route;
+            exchange.awaits_seal |= is_first && takes_segments_only && self.sealer.keeps_a_contact_waiting();
             // A lean peer is full and may refuse the news, and with it all that follows.
             let takes_news_first = is_first && exchange.bond != Bond::Camp && !follow.lean;
             exchange.feeding = Some(Feeding {
@@ -448,6 +450,23 @@ impl Replica {
             });
         }
         Ok(())
+    }
+
+    /// What a contact is sent first depends on what is sealed. So it is sent nothing until then, and is planned again.
+    pub(super) fn is_awaiting_seal(&mut self, id: LinkId) -> bool {
+        let Some(exchange) = self.exchanges.get(&id).filter(|exchange| exchange.awaits_seal) else { return false };
+        if self.sealer.keeps_a_contact_waiting() {
+            return true;
+        }
+        let sent = exchange.feeding.as_ref().map(|feeding| feeding.sent.clone());
+        let overtakers =
+            sent.as_ref().map(|sent| self.sealed_writes().find_overtakers(self.links.peer(id), exchange, sent));
+        let Some(exchange) = self.exchanges.get_mut(&id) else { return false };
+        (exchange.awaits_seal, exchange.overtakers) = (false, overtakers.unwrap_or_default());
+        if let Some(sent) = sent.filter(|_| exchange.ration.is_in_force() && !self.membership.has_few_shelters()) {
+            exchange.annexes.weigh_backlog(&self.log, &sent);
+        }
+        false
     }
 
     /// Tells a peer what has reached the disk. A hub need not, unless its keeper has brought something: the keeper
