@@ -30,6 +30,9 @@ use self::values::Values;
 use crate::device::{Call, Device, DiskUse, Input, Output, Tampering, Trouble, Turn};
 use crate::{Founding, Host, LabError, Settings, Time};
 
+/// About as many small writes as a node takes in one turn.
+const CALLS_A_TURN: usize = 128;
+
 pub struct Simulator;
 
 impl Host for Simulator {
@@ -165,14 +168,19 @@ impl Device for Simulated {
         for consignment in self.supply.iter().flat_map(Receiver::try_iter) {
             replica.unload(&consignment);
         }
-        for Call { ticket, request, session } in calls {
+        let mut actions = Vec::new();
+        for (given, Call { ticket, request, session }) in calls.into_iter().enumerate() {
+            if given > 0 && given % CALLS_A_TURN == 0 {
+                actions.append(&mut replica.poll()?);
+            }
             // A shelter places its own writes, and they are counted then.
             let is_signed_apart = self.enrolment.certificate.claims.role != Role::Shelter;
             work.writes += usize::from(is_signed_apart && matches!(request, Request::Create(_) | Request::Edit(..)));
             tickets.insert(replica.request(request, session.as_ref()), ticket);
         }
         let mut responses = Vec::new();
-        for action in replica.poll()? {
+        actions.append(&mut replica.poll()?);
+        for action in actions {
             work.news += if let Action::News(updates) = &action { updates.len() } else { 0 };
             match action {
                 Action::Respond { ticket, response } => responses.extend(tickets.remove(&ticket).zip(Some(response))),
