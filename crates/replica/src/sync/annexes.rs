@@ -4,16 +4,18 @@
 
 use std::collections::BTreeSet;
 
-use floodline_disk::{Disk, Table};
+use floodline_disk::Table;
 
 use super::rate::Rate;
 use super::{Exchange, Exchanges};
-use crate::LinkId;
+use crate::context::Context;
 use crate::districts::{Districts, Scope, Stays};
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message};
 use crate::log::{Log, Offset, annex_of};
+use crate::timers::Timer;
 use crate::version::{Position, Span, VersionVector};
+use crate::{LinkId, Millis};
 
 /// A core and its annex take about 150 bytes more than their segment, so a backlog under this size goes whole.
 const LONG_BACKLOG_BYTES: u64 = 48 << 10;
@@ -23,6 +25,8 @@ const LONG_BACKLOG_SECONDS: u64 = 4;
 const SUMMARY_BYTES: u64 = 12;
 /// The most spans that a device lists. Consecutive cores make one span.
 const MAX_LISTED: usize = 256;
+/// Dozens of annexes fit in one frame, and each takes a segment's decoding. So the link pauses after this much of that.
+const DECODED_BYTES_A_STEP: usize = 32 << 10;
 
 /// What one end of a link knows of the peer's cores.
 #[derive(Default)]
@@ -33,6 +37,9 @@ pub(super) struct Annexes {
     cores: BTreeSet<Span>,
     /// The log's version when none of those could be completed.
     idle_at: Option<u64>,
+    /// The size of the segments that have been decoded for annexes since the last pause, and when that ends.
+    decoded_bytes: usize,
+    pub paused_until: Millis,
 }
 
 /// The spans that this device has only as cores, though its district keeps their segments.
@@ -127,12 +134,18 @@ impl Exchanges {
         self.get_mut(&id).is_some_and(|it| it.takes_annexes() && it.annexes.next(log, &it.scope).is_some())
     }
 
-    pub(super) fn next_annex(&mut self, disk: &dyn Disk, log: &Log, id: LinkId) -> Option<Message> {
+    pub(super) fn next_annex(&mut self, cx: &mut Context, log: &Log, id: LinkId) -> Option<Message> {
         let exchange = self.get_mut(&id).filter(|exchange| exchange.takes_annexes())?;
-        let (span, annex) =
-            std::iter::from_fn(|| exchange.annexes.take_next(log, &exchange.scope)).find_map(|(offset, span)| {
-                Some((span, annex_of(&disk.get(Table::Segments, &offset.to_be_bytes())?, &log.checks)?))
+        let (span, annex, decoded_bytes) = std::iter::from_fn(|| exchange.annexes.take_next(log, &exchange.scope))
+            .find_map(|(offset, span)| {
+                let stored = cx.disk.get(Table::Segments, &offset.to_be_bytes())?;
+                Some((span, annex_of(&stored, &log.checks)?, stored.len()))
             })?;
+        exchange.annexes.decoded_bytes += decoded_bytes;
+        if exchange.annexes.decoded_bytes >= DECODED_BYTES_A_STEP {
+            (exchange.annexes.decoded_bytes, exchange.annexes.paused_until) = (0, cx.now + Millis(1));
+            cx.timers.set(Timer::Paced(id), exchange.annexes.paused_until);
+        }
         self.start_load(id, Load::Annex(span), annex, 0)
     }
 }

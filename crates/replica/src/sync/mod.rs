@@ -1000,7 +1000,7 @@ impl Replica {
         }
         let exchange =
             self.exchanges.get(&id).filter(|exchange| exchange.joined && self.links.has_compared_memberships(id))?;
-        if self.cx.now < exchange.yields_until {
+        if self.cx.now < exchange.yields_until.max(exchange.annexes.paused_until) {
             return None;
         }
         if exchange.outgoing.is_some() {
@@ -1082,7 +1082,7 @@ impl Replica {
         let first = if jumps_the_queue { self.next_load(id) } else { None };
         let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
         let backlog = backlog
-            .or_else(|| self.exchanges.next_annex(&*self.cx.disk, &self.log, id))
+            .or_else(|| self.exchanges.next_annex(&mut self.cx, &self.log, id))
             .or_else(|| self.exchanges.say_drained(id))
             .or_else(|| self.exchanges.next_pasts(&*self.cx.disk, id));
         let backlog = backlog.or_else(|| {
