@@ -69,6 +69,9 @@ pub(super) struct CurrentText {
 /// Those of a stored bundle of edits. Nothing if the log lacks its summaries.
 pub(super) fn current_texts(disk: &dyn Disk, log: &IndexedLog, body_range: BodyRange) -> Option<Vec<CurrentText>> {
     let bodies = disk.load::<Bundle>(Table::Bundles, &encode(&body_range))?.open()?;
+    if bodies.is_empty() {
+        return log.has_summaries(body_range.span).then(Vec::new);
+    }
     let (mut records, mut firsts) = (BTreeMap::new(), BTreeMap::new());
     let known = log.visit(disk, body_range.span, |_, update| {
         if body_range.lane.carries(update) {

@@ -118,7 +118,8 @@ fn a_laptop_and_its_keepers_seal_bulky_entries_in_short_steps_and_make_the_same_
     // These are no part of the seal, though it has yet to code anything.
     check_in(&mut bed, DESK, 2);
     wait_until(&mut bed, |bed| bed.devices.iter().all(|it| it.log.loose_spans().count() == 2));
-    assert_steps_are_within(&bed, DESK, 20);
+    bed.wait(Millis::seconds(10));
+    assert_eq!(assert_steps_are_within(&bed, DESK, 20).all[Work::Decoding], 0);
     let keeper = assert_steps_are_within(&bed, 1, 60);
     assert!(keeper.all.cost() > Duration::from_millis(300), "{}", keeper.all);
     assert!(segments(&bed, DESK).len() > 5 && segments(&bed, DESK) == segments(&bed, 1));
