@@ -1,0 +1,41 @@
+# Sealing, reading the log and importing in steps
+
+## The problem
+
+A device has one thread for its replica, and three jobs kept it for as long as their input was large: a seal of 2 MB of bulky entries, the reading of the log for a cache that is far behind,
+and a turn that took all 128 writes of an import at once. [The meter](counting-each-steps-work.md) shows the first two in the simulator.
+
+## Sealing
+
+A seal is fixed when it is asked for, as a version vector, and the keepers are told of it then, as before. Its entries are loaded 512 at a time, coded by a worker, and stored one segment to a step.
+A handheld has no workers, and does one trial coding to a step. Seals queue, so their ends are where they were, and `Cutting` makes the same trials in the same order as release 0.3.0.
+The entries stay loose until their segment is stored, so a crash loses only work. In the simulator a worker's job is done at once and taken up 1 ms later, so the same states are reached and a seed replays.
+
+Three seals are still finished at once: one of up to 128 KB, one that has come to take an eighth of the disk, and an ordinary one when a contact begins. If that one is bulky, the contact is sent nothing until it is done.
+
+| option | outcome |
+| --- | --- |
+| Lower the limit on loose entries to 128 KB | An earlier trial gave a slowest write of 0.6 s. It makes more segments, which every link pays for |
+| Cut segments with fewer trials | Coding once would take a fifth of the time, but keepers of 0.3.0 would then make other bytes |
+| Tell the keepers only when the seal is stored | A keeper on a fast link would reach its own limit first, and cut other segments |
+| Let a contact go on during its seal, and hold back only `Drained` | **Tried, and wrong.** The writes that overtake a flood are chosen from what is sealed, so `sighting-overtakes-a-flood` failed |
+| Seal at once only up to 32 KB | **Tried, and wrong.** A hub with a disk of 500 KB refused a write while it waited for the room, and `first-truck-takes-what-a-full-hub-refused` failed |
+
+## A cache that is behind
+
+A `Sieve` decodes the segments that some caches lack, about 20 ms or one segment to a step, and keeps the updates to their records. It is only a memo: the old reading then runs as it always did, and decodes nothing that was sifted.
+So the log may grow, seal or drop segments between the steps. We weighed making the reading itself resumable, but its cursor would have had to survive each of those.
+
+A shelter whose sieve would take over about a second reads no segment. The items' rows say which updates the cache certainly has, and each record in the index names its editors' last edits. The cache is sent a copy of
+each record that has any other edit. Sending copies of all its records would be simpler, but a phone's own sightings are most of them, and seldom change. A nearer cache is still sent updates, which are shorter than copies.
+
+A member's queries are held while its subscription is being prepared. Otherwise the first search after its return would have covered only its own records.
+
+## Turns
+
+Every request has a cost, in `node/src/turns.rs`. A turn takes 20 ms of quick requests, and 5 ms of slow ones or one slow one. An import's large writes are slow, so a check-in goes ahead of them.
+A message costs what the meter counts for it, and a step takes no further message after 2 ms.
+
+## Results
+
+RESULTS
