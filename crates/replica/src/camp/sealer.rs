@@ -23,12 +23,18 @@ use crate::version::{Position, VersionVector};
 use crate::workers::{Job, Pace};
 
 /// This much is sealed at once. That takes about ten milliseconds, and frees room that a small disk cannot wait for.
-const QUICK_BYTES: u64 = 128 << 10;
+const QUICK: Size = Size { loose_bytes: 128 << 10, coded_bytes: 64 << 10 };
+/// A contact is kept waiting for about one ordinary seal at most.
+const MOST_BEFORE_A_CONTACT: Size = Size { loose_bytes: 3 << 20, coded_bytes: 512 << 10 };
 const ENTRIES_LOADED_A_STEP: usize = 512;
-/// A contact is kept waiting for about one ordinary seal at most: this many bytes of entries, with this much in their summaries.
-const MOST_BEFORE_A_CONTACT: (u64, usize) = (3 << 20, 384 << 10);
 /// If entries come faster than they are sealed, they are held up once they take this part of the disk.
 const SHARE_OF_DISK: u64 = 8;
+
+struct Size {
+    loose_bytes: u64,
+    /// See [`bytes_to_code`].
+    coded_bytes: usize,
+}
 
 pub(crate) struct Parts<'a> {
     pub cx: &'a mut Context,
@@ -70,7 +76,7 @@ pub(crate) struct Sealer {
 struct Seal {
     through: VersionVector,
     /// Of the entries that have been loaded.
-    summary_bytes: usize,
+    coded_bytes: usize,
     is_awaited: bool,
     is_late: bool,
     stage: Stage,
@@ -98,6 +104,12 @@ struct Coded {
     entries: Vec<Entry>,
     segment: Vec<u8>,
     bundles: Vec<Bundle>,
+}
+
+/// About how many bytes go through the coder for an entry. Finding where a segment of bulky ones ends takes several trials.
+fn bytes_to_code(entry: &Entry) -> usize {
+    let bytes = encode(&entry.write.update).len();
+    if bytes > 512 { 5 * bytes } else { bytes }
 }
 
 impl Lot {
@@ -161,15 +173,16 @@ impl Sealer {
         if self.bytes > before {
             self.seals.push_back(Seal {
                 through: through.clone(),
-                summary_bytes: 0,
+                coded_bytes: 0,
                 is_awaited: false,
                 is_late: false,
                 stage: Stage::Queued,
             });
         }
-        if self.bytes <= QUICK_BYTES || self.bytes > parts.cx.disk.capacity() / SHARE_OF_DISK {
+        if self.bytes > parts.cx.disk.capacity() / SHARE_OF_DISK {
             self.finish(parts);
         }
+        self.finish_if_within(parts, QUICK);
     }
 
     /// Finishes every seal, however long that takes.
@@ -177,16 +190,22 @@ impl Sealer {
         while !self.seals.is_empty() {
             self.step(parts, true);
         }
-        self.through = VersionVector::default();
     }
 
     /// A contact begins, which may be short, and whose plan goes by what is sealed. So an ordinary seal is finished now.
     pub fn hurry(&mut self, parts: &mut Parts) {
-        let is_bulky = |seal: &Seal| seal.summary_bytes > MOST_BEFORE_A_CONTACT.1;
-        while self.bytes <= MOST_BEFORE_A_CONTACT.0 && self.seals.front().is_some_and(|seal| !is_bulky(seal)) {
+        self.finish_if_within(parts, MOST_BEFORE_A_CONTACT);
+        self.seals.back_mut().into_iter().for_each(|seal| seal.is_awaited = true);
+    }
+
+    fn finish_if_within(&mut self, parts: &mut Parts, most: Size) {
+        while self.bytes <= most.loose_bytes && self.seals.front().is_some_and(|it| it.coded_bytes <= most.coded_bytes)
+        {
             self.step(parts, true);
         }
-        self.seals.back_mut().into_iter().for_each(|seal| seal.is_awaited = true);
+        if self.seals.is_empty() {
+            (self.through, self.bytes) = Default::default();
+        }
     }
 
     /// The bytes of loose entries that no seal has been asked for.
@@ -231,7 +250,7 @@ impl Sealer {
                 // A row that is missing is damaged, and the next commit will fail.
                 let entries = some.map(|offset| parts.cx.disk.load(Table::Loose, &offset.to_be_bytes()));
                 entries.collect::<Option<Vec<Entry>>>().map(|entries| {
-                    seal.summary_bytes += entries.iter().map(|it| encode(&it.write.update).len()).sum::<usize>();
+                    seal.coded_bytes += entries.iter().map(bytes_to_code).sum::<usize>();
                     entries.into_iter().for_each(|entry| lot.add(parts.membership, entry));
                     if offsets.is_empty() { Stage::Coding(lot) } else { Stage::Loading(offsets, lot) }
                 })
