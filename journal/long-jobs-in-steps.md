@@ -38,4 +38,11 @@ A message costs what the meter counts for it, and a step takes no further messag
 
 ## Results
 
-RESULTS
+A shelter with 200,000 records imported 30,000 guests, while one client wrote every 20 ms. The machine was very busy, so a write's wait is given in the CPU time of the replica's thread.
+
+| | the slowest write | the next | the replica's thread, in all |
+| --- | --- | --- | --- |
+| Before, in three runs | 3,921, 5,736 and 4,029 ms | 3,514, 3,444 and 3,227 ms | 10.6, 12.7 and 10.2 s |
+| Sealing on a worker, and turns with budgets | 185 ms | 181 ms | 3.3 s |
+
+What was left was no part of the import. Each new segment was decoded to look for the current texts of its bundle, which was empty.
