@@ -2,17 +2,20 @@
 //!
 //! At any moment, the places that hold a summary have an earliest possible path to a given shelter. When a contact on
 //! that path fails to carry the summary, the earliest arrival slips, and that contact is charged with the slip. The
-//! charges add up to the whole delay beyond the physical limit. Faults are not modelled: they appear as missed contacts.
+//! charges add up to the whole delay beyond the physical limit. A device that is down or lost takes part in no contact, as
+//! in that limit. If a carrier has lost its copy, the carrier is charged, and not the contact.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
 use std::fmt;
+use std::ops::Range;
 
 use floodline_api::{DeviceId, Kind};
 use floodline_check::history::{Fate, History, What};
 use floodline_fleet::Role;
 use rayon::prelude::*;
 
+use crate::scenario::{Fault, FaultKind};
 use crate::{Scenario, Time};
 
 /// A contact that used this share of its bytes had no room left.
@@ -31,6 +34,8 @@ struct Place<'a> {
     kind: &'static str,
     /// A camp's own, or those of the camps that a device meets.
     districts: BTreeSet<&'a str>,
+    /// When a device is down.
+    outages: Vec<Range<Time>>,
 }
 
 /// One direction of a contact, or of a move.
@@ -56,6 +61,8 @@ struct Travels {
     written: Time,
     held: Vec<Time>,
     as_core: Vec<Time>,
+    /// When a device that had held it had no copy, as after its disk was wiped.
+    gaps: BTreeMap<PlaceNo, Vec<Range<Time>>>,
 }
 
 /// A contact that did not carry a summary, and so delayed it.
@@ -75,6 +82,14 @@ struct Journey {
 /// The delays of a sample of journeys, the longest first.
 pub struct Lateness(Vec<Journey>);
 
+fn outage_of(fault: &Fault) -> Option<Range<Time>> {
+    match fault.kind {
+        FaultKind::Skew | FaultKind::Rollback => None,
+        FaultKind::Lose => Some(fault.t..NEVER),
+        _ => Some(fault.t..fault.t + fault.span),
+    }
+}
+
 impl<'a> Network<'a> {
     fn new(scenario: &'a Scenario, contact_bytes: &[u64]) -> Self {
         let mut network = Self { places: Vec::new(), numbers: HashMap::new(), hops_from: Vec::new() };
@@ -84,8 +99,15 @@ impl<'a> Network<'a> {
         }
         let mut camps: Vec<_> =
             scenario.devices.iter().map(|it| it.camp.as_ref().map(|it| network.place(it))).collect();
-        for (_, camp) in scenario.devices.iter().zip(&camps).filter(|(spec, _)| spec.role == Role::Shelter) {
-            camp.inspect(|&camp| network.places[camp].kind = "shelter");
+        for fault in &scenario.faults {
+            let device = network.place(&fault.device);
+            network.places[device].outages.extend(outage_of(fault));
+        }
+        for (device, (spec, camp)) in scenario.devices.iter().zip(&camps).enumerate() {
+            let is_lost = network.places[device].outages.iter().any(|outage| outage.end == NEVER);
+            if let Some(camp) = camp.filter(|_| spec.role == Role::Shelter && !is_lost) {
+                network.places[camp].kind = "shelter";
+            }
         }
         for spec in &scenario.camps {
             let camp = network.place(&spec.camp);
@@ -96,7 +118,7 @@ impl<'a> Network<'a> {
             let (a, b, start, end) = (network.place(&contact.a), network.place(&contact.b), contact.start, contact.end);
             let load = 8.0 * bytes as f64 / (contact.bits_per_s * (end - start).as_seconds());
             for (from, to) in [(a, b), (b, a)] {
-                network.hops_from[from].push(Hop { from, to, start, end, load });
+                network.add(Hop { from, to, start, end, load });
                 if from < scenario.devices.len() {
                     network.places[from].districts.extend(own_districts.get(to).into_iter().flatten());
                 }
@@ -106,15 +128,31 @@ impl<'a> Network<'a> {
             let (device, new) = (network.place(&step.device), step.camp.as_ref().map(|camp| network.place(camp)));
             let old = std::mem::replace(&mut camps[device], new);
             for (from, to) in old.map(|old| (old, device)).into_iter().chain(new.map(|new| (device, new))) {
-                network.hops_from[from].push(Hop { from, to, start: step.t, end: step.t + Time(1), load: 0.0 });
+                network.add(Hop { from, to, start: step.t, end: step.t + Time(1), load: 0.0 });
             }
         }
         network
     }
 
+    /// Adds the parts of a hop during which both its ends are up.
+    fn add(&mut self, hop: Hop) {
+        let mut parts = vec![hop];
+        for outage in [hop.from, hop.to].iter().flat_map(|&end| &self.places[end].outages) {
+            let around =
+                |it: Hop| [Hop { end: it.end.min(outage.start), ..it }, Hop { start: it.start.max(outage.end), ..it }];
+            parts = parts.into_iter().flat_map(around).filter(|part| part.start < part.end).collect();
+        }
+        self.hops_from[hop.from].extend(parts);
+    }
+
     fn place(&mut self, name: &'a str) -> PlaceNo {
         *self.numbers.entry(name).or_insert_with(|| {
-            self.places.push(Place { name, kind: "camp with no laptop", districts: BTreeSet::new() });
+            self.places.push(Place {
+                name,
+                kind: "camp with no laptop",
+                districts: BTreeSet::new(),
+                outages: Vec::new(),
+            });
             self.hops_from.push(Vec::new());
             self.places.len() - 1
         })
@@ -137,23 +175,40 @@ impl<'a> Network<'a> {
         let rows: Vec<Vec<_>> = rows.map(Iterator::collect).collect();
 
         let never = vec![NEVER; self.places.len()];
-        let mut all = BTreeMap::new();
+        let (mut all, mut copies) = (BTreeMap::new(), HashMap::<(usize, PlaceNo), u32>::new());
         let camp = |name: &Option<String>| self.numbers.get(name.as_deref()?).copied();
         let mut camps: Vec<_> = history.devices.iter().map(|device| camp(&device.camp)).collect();
         for event in &history.events {
             let (device, at) = (index(event.device), time(event.at));
             match &event.what {
                 What::Befell(Fate::Moved(to)) => camps[device] = camp(to),
-                What::Disk { gained, .. } => {
+                What::Disk { gained, dropped, .. } => {
                     for &(number, piece) in gained.iter().flat_map(|&row| &rows[row as usize]) {
                         let origin = camps[device].unwrap_or(device);
-                        let start = || Travels { origin, written: at, held: never.clone(), as_core: never.clone() };
+                        let start = || Travels {
+                            origin,
+                            written: at,
+                            held: never.clone(),
+                            as_core: never.clone(),
+                            gaps: BTreeMap::new(),
+                        };
                         let travels = all.entry(number).or_insert_with(start);
+                        *copies.entry((number, device)).or_default() += 1;
+                        if let Some(gap) = travels.gaps.get_mut(&device).and_then(|gaps| gaps.last_mut()) {
+                            gap.end = gap.end.min(at);
+                        }
                         for place in [device, origin] {
                             travels.held[place] = travels.held[place].min(at);
                             if piece.in_edition {
                                 travels.as_core[place] = travels.as_core[place].min(at);
                             }
+                        }
+                    }
+                    for &(number, _) in dropped.iter().flat_map(|&row| &rows[row as usize]) {
+                        let count = copies.entry((number, device)).or_default();
+                        *count = count.saturating_sub(1);
+                        if let Some(travels) = all.get_mut(&number).filter(|_| *count == 0) {
+                            travels.gaps.entry(device).or_default().push(at..NEVER);
                         }
                     }
                 }
@@ -195,8 +250,13 @@ impl<'a> Network<'a> {
             let slipped;
             (slipped, path) = self.earliest(&travels.held, hop.end, target).unwrap_or((end.max(due), Vec::new()));
             if slipped > due {
-                let link = format!("{} to {}", self.places[hop.from].name, self.places[hop.to].name);
-                misses.push(Miss { at: hop.start, cost: slipped - due, cause: self.cause(travels, hop), link });
+                let [from, to] = [hop.from, hop.to].map(|place| &self.places[place]);
+                let (link, cause) = if travels.is_gone_during(hop) {
+                    (from.name.to_owned(), format!("{} that no longer had it", from.kind))
+                } else {
+                    (format!("{} to {}", from.name, to.name), self.cause(travels, hop))
+                };
+                misses.push(Miss { at: hop.start, cost: slipped - due, cause, link });
                 due = slipped;
             }
         }
@@ -219,6 +279,13 @@ impl<'a> Network<'a> {
         });
         let form = if travels.as_core[hop.from] <= hop.end { "as a core" } else { "whole" };
         format!("{from} to {to}, {form}, {}", if hop.load >= FULL { "contact full" } else { "room to spare" })
+    }
+}
+
+impl Travels {
+    /// Whether the hop's sender had lost its copy before the hop began.
+    fn is_gone_during(&self, hop: Hop) -> bool {
+        self.gaps.get(&hop.from).is_some_and(|gaps| gaps.iter().any(|gap| gap.start <= hop.start && hop.end <= gap.end))
     }
 }
 
@@ -294,18 +361,44 @@ mod tests {
     use super::*;
     use crate::{Settings, Simulator, Story, Valley, Witness};
 
-    #[test]
-    fn the_delay_is_charged_to_the_pass_that_was_too_short() {
-        let story = "camp north s0 h0 h1\ncamp south s1\nalone t0\nwait 1m\ncreate h0 ana sighting name=Ana\nwait 1h\n\
-            pass t0 north\nwait 1h\nmeet t0 south 30s 300B\nwait 5h\npass t0 south";
-        let scenario = story.parse::<Story>().unwrap().scenario;
+    /// Each charge's link, hours and cause, after a sighting that is written in the north and those steps.
+    fn charges(steps: &str) -> Vec<(String, Time, String)> {
+        let start =
+            "camp north s0 h0 h1\ncamp south s1\nalone t0 t1\nwait 1m\ncreate h0 ana sighting name=Ana\nwait 1h";
+        let scenario = format!("{start}\n{steps}").parse::<Story>().unwrap().scenario;
         let witness = Witness::new(&scenario, &Simulator);
         let settings = Settings { observer: Some(witness.clone()), threads: 1, ..Settings::default() };
         let outcome = Valley::new(&scenario, &Simulator, settings).unwrap().finish().unwrap();
 
         let Lateness(journeys) = Lateness::explain(&scenario, &witness.history(), &outcome.contact_bytes, 10, 10);
-        let misses: Vec<_> =
-            journeys.iter().flat_map(|it| &it.misses).map(|it| (&*it.link, it.cost, &*it.cause)).collect();
-        assert_eq!(misses, [("t0 to south", Time::hours(5), "vehicle to shelter, whole, contact full")]);
+        journeys.into_iter().flat_map(|it| it.misses).map(|it| (it.link, it.cost, it.cause)).collect()
+    }
+
+    #[test]
+    fn the_delay_is_charged_to_the_pass_that_was_too_short() {
+        let charges = charges("pass t0 north\nwait 1h\nmeet t0 south 30s 300B\nwait 5h\npass t0 south");
+        assert_eq!(charges, [("t0 to south".into(), Time::hours(5), "vehicle to shelter, whole, contact full".into())]);
+    }
+
+    /// The truck `t0` suffers the `fault` on its way south, and `t1` follows five hours later.
+    fn charges_after(fault: &str) -> Vec<(String, Time, String)> {
+        charges(&format!(
+            "pass t0 north\npass t1 north\n{fault}\nwait 1h\nmeet t0 south 30s 1MB\nwait 5h\npass t1 south"
+        ))
+    }
+
+    #[test]
+    fn nothing_is_charged_to_a_contact_whose_vehicle_was_down() {
+        for fault in ["lose t0", "power t0 2h", "lose s1"] {
+            assert_eq!(charges_after(fault), [], "{fault}");
+        }
+    }
+
+    #[test]
+    fn a_wiped_carrier_is_charged_in_place_of_its_contact() {
+        assert_eq!(
+            charges_after("wipe t0 1m"),
+            [("t0".into(), Time::hours(5), "vehicle that no longer had it".into())]
+        );
     }
 }

@@ -1,7 +1,8 @@
 //! How much of a short pass is of use.
 //!
 //! A load that one pass cuts short and another finishes has no single pass to be credited to. So it is the waste
-//! that is counted: all that is not a load, as it arrives in a short pass, and every wasted load of the whole run.
+//! that is counted: all that is not a load, as it arrives in a short pass. Wasted loads and beacons are known only for
+//! the whole run, so the short passes are charged with as many of those bytes as they could have carried.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -16,6 +17,7 @@ pub const SHORT_PASS: Time = Time::seconds(2);
 /// The purposes that are known only when a load is whole, or given up.
 pub(crate) const USEFUL: [&str; 2] = ["summaries", "bodies"];
 const WASTED: [&str; 2] = ["duplicates", "cut"];
+const RUN_WIDE: &str = "duplicates, cuts and beacons, at most";
 
 /// One device's counters, read as each short pass begins and ends.
 #[derive(Default, Serialize, Deserialize)]
@@ -40,7 +42,7 @@ impl Meter {
 pub struct ShortPasses {
     pub count: usize,
     pub bytes: u64,
-    /// What was not new summaries and bodies, at most.
+    /// What was not new summaries and bodies, at most. It adds up to no more than `bytes`.
     pub other_bytes: BTreeMap<String, u64>,
 }
 
@@ -53,11 +55,15 @@ impl ShortPasses {
 impl Outcome {
     pub(super) fn short_passes(&self, summary: &Summary) -> Option<ShortPasses> {
         let wasted = summary.contact_bytes_by_use.iter().filter(|(purpose, _)| WASTED.contains(&purpose.as_str()));
-        let mut other_bytes = BTreeMap::from([("beacons and others".into(), summary.unclaimed_bytes())]);
-        for (purpose, bytes) in self.tallies.iter().flat_map(|tally| &tally.meter.overhead).chain(wasted) {
-            *other_bytes.entry(purpose.clone()).or_default() += bytes;
-        }
+        let run_wide = summary.unclaimed_bytes() + wasted.map(|(_, bytes)| bytes).sum::<u64>();
+        let metered = self.tallies.iter().flat_map(|tally| &tally.meter.overhead).map(|(it, &bytes)| (&**it, bytes));
         let bytes = self.short_contacts.iter().map(|&contact| self.contact_bytes[contact]).sum();
+        let (mut other_bytes, mut left) = (BTreeMap::new(), bytes);
+        for (purpose, wasted) in metered.chain([(RUN_WIDE, run_wide)]) {
+            let charged = wasted.min(left);
+            *other_bytes.entry(purpose.into()).or_default() += charged;
+            left -= charged;
+        }
         (!self.short_contacts.is_empty()).then_some(ShortPasses {
             count: self.short_contacts.len(),
             bytes,
@@ -71,7 +77,7 @@ impl fmt::Display for ShortPasses {
         let (count, megabytes, useful) = (self.count, self.bytes as f64 / 1e6, 100.0 * self.least_useful_share());
         write!(f, "{count} passes of under 2 seconds moved {megabytes:.1} MB, at least {useful:.1}% of it useful")?;
         self.other_bytes.iter().filter(|(_, bytes)| **bytes > 0).try_for_each(|(purpose, bytes)| {
-            write!(f, "\n  {purpose:<20}{:>19.1}%", 100.0 * *bytes as f64 / self.bytes.max(1) as f64)
+            write!(f, "\n  {purpose:<38}{:>5.1}%", 100.0 * *bytes as f64 / self.bytes.max(1) as f64)
         })
     }
 }

@@ -157,6 +157,15 @@ fn short_passes_are_metered_and_a_pass_with_nothing_new_is_cheap() {
 }
 
 #[test]
+fn one_short_pass_is_charged_with_no_more_than_it_moved() {
+    let mut scenario = brook().scenario("brook");
+    scenario.contacts[0].end = scenario.contacts[0].start + Time::millis(20);
+    let (summary, _) = play("sim", &scenario, &[]);
+    let short = summary.short_passes.as_ref().unwrap();
+    assert!(short.bytes > 0 && short.other_bytes.values().sum::<u64>() <= short.bytes, "{summary}");
+}
+
+#[test]
 fn a_camp_whose_laptop_is_lost_in_its_busiest_hour_is_still_heard_from() {
     let mut scenario = brook().scenario("brook");
     let (fault, writes) = scenario.strike_busiest_laptop(FaultKind::Lose, Time::ZERO).unwrap();
