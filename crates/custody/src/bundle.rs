@@ -47,7 +47,25 @@ impl Inflated {
     }
 }
 
+/// What a bundle has besides its range and its bodies.
+#[derive(Serialize, Deserialize)]
+pub struct Signatures {
+    thinned_by: Option<(DeviceId, Signature)>,
+    checkpoints: Option<Checkpoints>,
+}
+
 impl Bundle {
+    /// Its signatures, and its bodies decompressed, for a link that compresses them better.
+    pub fn split(self, max_bytes: usize) -> Option<(Signatures, Vec<u8>)> {
+        let bodies = inflate(&self.packed, max_bytes).ok()?;
+        Some((Signatures { thinned_by: self.thinned_by, checkpoints: self.checkpoints.0 }, bodies))
+    }
+
+    /// Undoes [`Self::split`], if this build compresses as the bundle's maker did.
+    pub fn join(body_range: BodyRange, Signatures { thinned_by, checkpoints }: Signatures, bodies: &[u8]) -> Self {
+        Self { body_range, thinned_by, packed: deflate(bodies), checkpoints: Trailing(checkpoints) }
+    }
+
     /// Bundles that between them cover `span` in both lanes. `bodies` are in order, each with its position's number.
     pub fn wrap(span: Span, bodies: &[(u32, Lane, UpdateId, &Body)]) -> Vec<Self> {
         Self::wrap_with(span, bodies, [&Checkpoints::default(); 2])

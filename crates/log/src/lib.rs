@@ -70,7 +70,7 @@ pub use self::signed_past::{SignedPast, WriterSignature};
 pub use self::since::Sought;
 use self::since::Touched;
 pub use self::well_formed::WellFormed;
-pub use self::writer_proof::WriterProof;
+pub use self::writer_proof::{ShortProof, WriterProof};
 use self::writers::Writers;
 
 /// An item's offset in this device's log.

@@ -11,14 +11,14 @@ use floodline_disk::{Disk, Table};
 use floodline_fleet::{Certificate, PublicKey, SecretKey};
 use floodline_membership::Membership;
 use floodline_record::{
-    Action, Body, Change, Record, RecordId, Slot, Target, Timestamp, Update, UpdateId, pack_adaptive, unpack,
+    Action, Body, Change, Digest, Record, RecordId, Slot, Target, Timestamp, Update, UpdateId, pack_adaptive, unpack,
 };
 use serde::{Deserialize, Serialize};
 
 use super::entry::PreviousHash;
 use super::segment::Runs;
 use super::signed_past::WriterSignature;
-use super::{Chain, Checkpoints, Log, Proof, Sealed, Write};
+use super::{Chain, Checkpoints, Log, Proof, Sealed, Segment, Write};
 
 const RESTATEMENT: &str = "restatement";
 
@@ -30,6 +30,35 @@ pub struct WriterProof {
     pub run: Proof,
     /// Left out if every device has had it from the start.
     certificate: Option<Certificate>,
+}
+
+/// A [`WriterProof`] without its updates, for a peer that has their segment or its core.
+#[derive(Serialize, Deserialize)]
+pub struct ShortProof {
+    /// The update's index in the segment.
+    index: u32,
+    /// The digests of the later updates, which a core lacks. The update's own follows from its body.
+    later: Vec<Option<Digest>>,
+    run: Proof,
+    certificate: Option<Certificate>,
+}
+
+impl ShortProof {
+    /// The update's id and its proof, which has yet to be verified.
+    pub fn restore(self, checks: &Checks, segment: &Segment, body: &Body) -> Option<(UpdateId, WriterProof)> {
+        let from_there = segment.updates.get(self.index as usize..)?;
+        let id = from_there.first()?.id;
+        let digests = [Some(body.digest(id))].into_iter().chain(self.later);
+        let run = from_there.iter().filter(|update| update.id.writer == id.writer).zip(digests);
+        // A digest goes only where the summary announces a body, so that every update can be packed.
+        let with = |(update, digest): (&Arc<Update>, _)| Update {
+            body: update.body.and(digest).or(update.body),
+            ..Update::clone(update)
+        };
+        let updates = Vec::from_iter(run.map(with));
+        let packed = packed(checks, &Vec::from_iter(&updates));
+        Some((id, WriterProof { packed, run: self.run, certificate: self.certificate }))
+    }
 }
 
 fn head_of<'a>(run: &Proof, first: &Update, rest: impl IntoIterator<Item = &'a Update>) -> Chain {
@@ -86,6 +115,15 @@ impl WriterProof {
         update.is_well_formed().then(|| Self::new(membership, &[&update], Proof { before, signature }))
     }
 
+    /// Nothing if its update is not in that segment.
+    pub fn shorten(self, checks: &Checks, segment: &Segment) -> Option<ShortProof> {
+        let updates = unpacked(checks, &self.packed)?;
+        let (first, later) = updates.split_first()?;
+        let index = segment.updates.iter().position(|update| update.id == first.id)? as u32;
+        let later = later.iter().map(|update| update.body).collect();
+        Some(ShortProof { index, later, run: self.run, certificate: self.certificate })
+    }
+
     /// The update that it claims to prove. That is enough for dropping a spare copy of its text.
     pub fn claimed(&self) -> Option<Update> {
         unpack(&self.packed).ok()?.into_iter().next()
@@ -116,6 +154,11 @@ impl WriterProof {
 }
 
 impl Log {
+    /// The segment or the core that has that position.
+    pub fn summaries_at(&self, disk: &dyn Disk, position: Position) -> Option<Arc<Segment>> {
+        self.contents(disk, self.holder_of(position)?.0)
+    }
+
     /// Where a proof of the update at that position ends, unless this log's segment has the same signature.
     pub fn checkpoint_of(
         &self,

@@ -1,9 +1,11 @@
 //! Compressing bodies, and opening whatever has been compressed.
 
 use std::cell::RefCell;
+use std::io::Write;
 
 use zstd::bulk::{Compressor, Decompressor};
-use zstd::stream::raw::CParameter;
+use zstd::stream::raw::{CParameter, DParameter, Decoder, Operation};
+use zstd::stream::write::Encoder;
 use zstd::zstd_safe::get_frame_content_size;
 
 use crate::Malformed;
@@ -12,6 +14,8 @@ use crate::Malformed;
 const SHORT_BYTES: usize = 4 << 10;
 /// Longer input has enough repeats to be worth a thorough search.
 const QUICK_BYTES: usize = 8 << 10;
+/// A stream refers back by at most 2^18 bytes. Its two ends then take about 1.2 MB and 0.5 MB.
+const STREAM_WINDOW_LOG: u32 = 18;
 
 fn compressor() -> Compressor<'static> {
     let mut compressor = Compressor::new(9).expect("the level is valid");
@@ -55,4 +59,68 @@ pub fn inflate(packed: &[u8], max_bytes: usize) -> Result<Vec<u8>, Malformed> {
     // Bytes that do not declare their size were given all the room.
     bytes.shrink_to_fit();
     Ok(bytes)
+}
+
+/// Compresses a sequence of messages, each against those before it. An [`Inflater`] must be given them all, in order.
+pub struct Deflater(Encoder<'static, Vec<u8>>);
+
+pub struct Inflater(Decoder<'static>);
+
+impl Default for Deflater {
+    fn default() -> Self {
+        let mut encoder = Encoder::new(Vec::new(), 9).expect("the level is valid");
+        for size in [CParameter::WindowLog(STREAM_WINDOW_LOG), CParameter::HashLog(16), CParameter::MinMatch(4)] {
+            encoder.set_parameter(size).expect("the size is valid");
+        }
+        Self(encoder)
+    }
+}
+
+impl Deflater {
+    pub fn deflate(&mut self, message: &[u8]) -> Vec<u8> {
+        self.0.write_all(message).and_then(|()| self.0.flush()).expect("compressing in memory cannot fail");
+        std::mem::take(self.0.get_mut())
+    }
+}
+
+impl Default for Inflater {
+    fn default() -> Self {
+        let mut decoder = Decoder::new().expect("a decoder needs only memory");
+        decoder.set_parameter(DParameter::WindowLogMax(STREAM_WINDOW_LOG)).expect("the size is valid");
+        Self(decoder)
+    }
+}
+
+impl Inflater {
+    /// It is safe on any bytes. After an error it is of no further use.
+    pub fn inflate(&mut self, mut packed: &[u8], max_bytes: usize) -> Result<Vec<u8>, Malformed> {
+        let (mut message, mut buffer) = (Vec::new(), [0; SHORT_BYTES]);
+        while message.len() <= max_bytes {
+            let status = self.0.run_on_buffers(packed, &mut buffer).map_err(|_| Malformed)?;
+            if status.bytes_read + status.bytes_written == 0 {
+                return if packed.is_empty() { Ok(message) } else { Err(Malformed) };
+            }
+            message.extend(&buffer[..status.bytes_written]);
+            packed = &packed[status.bytes_read..];
+        }
+        Err(Malformed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_sends_a_repeat_in_a_few_bytes_and_is_held_to_its_bound() {
+        let mut message = vec![0; 20_000];
+        blake3::Hasher::new().finalize_xof().fill(&mut message);
+        let (mut deflater, mut inflater) = (Deflater::default(), Inflater::default());
+        let [first, nothing, second, third] = [&message[..], &[], &message, &message].map(|it| deflater.deflate(it));
+        assert!(first.len() > message.len() && second.len() < 50);
+        for (packed, plain) in [(first, &message[..]), (nothing, &[]), (second, &message)] {
+            assert_eq!(inflater.inflate(&packed, message.len()).unwrap(), plain);
+        }
+        assert!(inflater.inflate(&third, message.len() - 1).is_err());
+    }
 }

@@ -33,7 +33,7 @@ pub use again::{
     AGAIN, EditRange, LostSum, Original, Superseded, TurnedUp, add_origin, is_late_marker, late_marker, original_in,
 };
 pub use coder::{Coder, Costs, Digests, pack_adaptive};
-pub use compression::{deflate, deflate_quickly, inflate};
+pub use compression::{Deflater, Inflater, deflate, deflate_quickly, inflate};
 pub use departed::{departed_guest, departed_notes};
 pub use device_note::{DEVICE_NOTE, NoteName, is_device_note};
 pub use draft::{BadWrite, Draft, HEADLINE_FIELDS, MAX_AMOUNT, SHORT_OBJECT_CHARS, is_long_value};

@@ -21,17 +21,18 @@ use serde::{Deserialize, Serialize};
 use super::push::Parts;
 use super::sent_body::SentBody;
 use super::{BodyReader, BodyStore, Provenance, remains};
-use crate::Millis;
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::districts::Scoping;
 use crate::inventory::SharedKey;
 use crate::link::fault::Fault;
 use crate::link::message::{Load, Offer, Urgency};
+use crate::log::{Segment, ShortProof};
 use crate::storage::budget::{Budget, Use};
 use crate::storage::rows::{Rows, decode, encode};
 use crate::timers::Timer;
 use crate::version::Span;
+use crate::{Checks, Millis};
 
 const ADDENDUM: &str = "addendum";
 const EXAMINED: &[u8] = b"addenda made through";
@@ -73,6 +74,46 @@ pub(crate) fn texts_in(row: &[u8]) -> impl Iterator<Item = (UpdateId, Option<Upd
     let addendum = decode(row).and_then(|(_, row): (Millis, serde_bytes::ByteBuf)| decode::<Addendum>(&row));
     let texts = addendum.and_then(|it| decode::<Texts>(&inflate(&it.packed, MAX_UNPACKED_BYTES).ok()?));
     texts.into_iter().flatten().map(|(id, sent)| (id, decode::<SentBody>(&sent).and_then(|it| it.claimed_update())))
+}
+
+/// What an addendum has besides its texts and the summaries in their proofs.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Proofs {
+    by: DeviceId,
+    signature: Signature,
+    writers: Vec<ShortProof>,
+}
+
+/// An addendum's proofs and its encoded texts, for a peer that has its `segment` in either form.
+pub(crate) fn split(row: &[u8], checks: &Checks, segment: &Segment, max_bytes: usize) -> Option<(Proofs, Vec<u8>)> {
+    let Addendum { by, signature, packed } = decode(row)?;
+    let shorten = |(_, sent): (_, serde_bytes::ByteBuf)| {
+        let (body, proof) = decode::<SentBody>(&sent)?.split()?;
+        Some((proof.shorten(checks, segment)?, body))
+    };
+    let texts = decode::<Texts>(&inflate(&packed, max_bytes).ok()?)?;
+    let (writers, bodies): (Vec<_>, Vec<_>) = texts.into_iter().map(shorten).collect::<Option<_>>()?;
+    Some((Proofs { by, signature, writers }, encode(&bodies)))
+}
+
+/// Undoes [`split`], if this log and this build's compressor are like the maker's. It gives up once the texts with their
+/// proofs take more than `max_bytes`.
+pub(crate) fn join(
+    proofs: Proofs,
+    texts: &[u8],
+    checks: &Checks,
+    segment: &Segment,
+    max_bytes: usize,
+) -> Option<Vec<u8>> {
+    let (Proofs { by, signature, writers }, mut room) = (proofs, max_bytes);
+    let restore = |(proof, body): (ShortProof, Body)| {
+        let (id, proof) = proof.restore(checks, segment, &body)?;
+        let sent = encode(&SentBody::with_proof(body, proof));
+        room = room.checked_sub(sent.len())?;
+        Some((id, sent.into()))
+    };
+    let texts: Texts = writers.into_iter().zip(decode::<Vec<Body>>(texts)?).map(restore).collect::<Option<_>>()?;
+    Some(encode(&Addendum { by, signature, packed: deflate(&encode(&texts)) }))
 }
 
 fn signed_bytes(address: Address, packed: &[u8]) -> Vec<u8> {

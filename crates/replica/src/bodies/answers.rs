@@ -44,7 +44,7 @@ fn asks_for(asks: &Asks, asker: DeviceId, load: Load) -> bool {
         Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Annex(_) | Load::Bundle(_) | Load::Pushed(_) => {
             false
         }
-        Load::Addendum(_) => false,
+        Load::Addendum(_) | Load::Short(_) => false,
     }
 }
 

@@ -81,6 +81,15 @@ impl SentBody {
         Self { proof: Trailing(proof), ..self }
     }
 
+    pub fn with_proof(body: Body, proof: WriterProof) -> Self {
+        Self { body, proof: Trailing(Some(proof)) }
+    }
+
+    /// Nothing if it has no proof.
+    pub fn split(self) -> Option<(Body, WriterProof)> {
+        Some((self.body, self.proof.0?))
+    }
+
     pub fn claimed_update(&self) -> Option<Update> {
         self.proof.0.as_ref()?.claimed()
     }

@@ -78,6 +78,7 @@ impl SharedKey {
                 | Load::Relayed(_)
                 | Load::Pushed(_)
                 | Load::Delta(_)
+                | Load::Short(_)
                 | Load::Annex(_) => None,
                 Load::Addendum(_) => None,
             },

@@ -322,6 +322,8 @@ pub(crate) enum Load {
     Addendum(crate::bodies::addenda::Address),
     /// What the receiver's core of this span lacks of its segment.
     Annex(Span),
+    /// A small bundle or addendum in its short form, from wire version 19. No other carrier can finish it.
+    Short(crate::sync::Shortened),
 }
 
 /// One with no start and no bytes says only that the next load is being coded.
@@ -333,7 +335,7 @@ pub(crate) struct Piece {
     pub bytes: Vec<u8>,
 }
 
-/// What a device has of a load whose transfer was cut.
+/// What a device has of a load whose transfer was cut. Even an empty one asks for the load in its stored form.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Prefix {
     pub length: u32,

@@ -20,6 +20,7 @@ pub(crate) mod placed;
 mod rate;
 mod ration;
 mod sealed_writes;
+mod short_forms;
 mod stale_offers;
 mod summaries;
 mod table;
@@ -44,6 +45,8 @@ pub(crate) use self::pieces::Partials;
 use self::pieces::{Incoming, Outgoing};
 use self::ration::Ration;
 pub(crate) use self::sealed_writes::SealedWrites;
+use self::short_forms::ShortForms;
+pub(crate) use self::short_forms::Shortened;
 use self::stale_offers::OwedReceipts;
 use self::summaries::{Feeding, Following};
 pub(crate) use self::table::Exchanges;
@@ -149,6 +152,7 @@ pub(crate) struct Exchange {
     /// While this device follows the peer's log.
     following: Option<Following>,
     deltas: Deltas,
+    short_forms: ShortForms,
     /// This device stopped following, for lack of this much room.
     paused: Option<u64>,
     /// The peer's versions of notices, once it has joined.
@@ -438,6 +442,7 @@ impl Replica {
             awaits_vector: false,
             following: None,
             deltas: self.past_links.open(self.links.peer(id), model_bytes),
+            short_forms: ShortForms::new(self.links[&id].wire(), is_rationed && model_bytes > 0),
             paused: None,
             their_notices: None,
             notices_due: BTreeSet::new(),
