@@ -181,7 +181,8 @@ pub(crate) enum SyncMessage {
         versions: Option<Versions>,
         /// A fingerprint of the answers that the sender could offer, if any. If the peer's is the same, neither offers them.
         answers: Option<[u8; 8]>,
-        /// The sender's last few contacts all ended before their summaries did.
+        /// The sender's last few contacts all ended before their summaries did. From a member that links to a vehicle
+        /// aside from its hub, since wire version 19: it has writes that its hub has not placed.
         overdue: bool,
         /// The sender asks to be offered every bundle that it lacks, even those that are lasting without it.
         wants_everything: bool,

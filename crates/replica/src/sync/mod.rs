@@ -13,6 +13,7 @@ pub(crate) mod drives;
 pub(crate) mod false_bundles;
 pub(crate) mod handover;
 mod handover_queue;
+mod leaving_first;
 mod memory_relay;
 mod overtaking;
 mod pieces;
@@ -40,6 +41,7 @@ use self::blocked::Unblocking;
 use self::bodies::Loading;
 pub(crate) use self::carrying::IdRuns;
 pub(crate) use self::deltas::PastLinks;
+use self::leaving_first::CampsNews;
 pub(crate) use self::memory_relay::{MemoryRelay, memory_allowance, segment_allowance};
 pub(crate) use self::pieces::Partials;
 use self::pieces::{Incoming, Outgoing};
@@ -169,6 +171,7 @@ pub(crate) struct Exchange {
     is_catching_up: bool,
     overdue: bool,
     is_peer_overdue: bool,
+    camps_news: CampsNews,
     ration: Ration,
     annexes: Annexes,
     loading: Loading,
@@ -454,6 +457,7 @@ impl Replica {
             is_catching_up: false,
             overdue,
             is_peer_overdue: false,
+            camps_news: CampsNews::default(),
             ration: if is_rationed { Ration::new(overdue) } else { Ration::lifted() },
             annexes: Annexes::default(),
             loading: Loading::default(),
@@ -501,7 +505,8 @@ impl Replica {
         let mut follow = self.should_follow(id).then(|| self.follow(id));
         let omitted = follow.as_mut().and_then(|follow| self.log.abridge(follow.vector.as_mut()?, self.cx.wall));
         let answers = self.list_answers(id);
-        let overdue = self.exchanges[&id].overdue;
+        let has_unplaced = bond == Bond::Aside && self.links[&id].wire() >= turns::SINCE && self.has_stuck_writes();
+        let overdue = self.exchanges[&id].overdue || has_unplaced;
         let wants_everything = (self.holds_everything || self.districts.is_headquarters()) && bond != Bond::Thin;
         self.send(
             id,
@@ -795,7 +800,10 @@ impl Replica {
             SyncMessage::Attestation(it) if it.witness == self.me.device => return Err(Fault::Forged),
             SyncMessage::Attestation(it) => self.hub.doubts().take_answer(&self.cx, &self.membership, id, it)?,
             SyncMessage::Piece(piece) => self.take_piece(id, piece)?,
-            SyncMessage::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
+            SyncMessage::Offer { offers, early } => {
+                exchange.expect_first_batch(self.cx.now);
+                exchange.loading.take_offer(offers, early)?
+            }
             SyncMessage::Unasked(offer) if exchange.bond == Bond::Far => exchange.loading.expect_unasked(offer)?,
             SyncMessage::Unasked(_) => return Err(Fault::OutOfTurn),
             SyncMessage::Push(message) => exchange.loading.pushing.receive(message)?,
@@ -1028,6 +1036,9 @@ impl Replica {
                     return Some(other);
                 }
             }
+            if self.exchanges[&id].awaits_camps_news(&self.log) {
+                return None;
+            }
             let summaries = self.next_summaries(id).or_else(|| self.exchanges.say_summaries_sent(id));
             return summaries.or_else(|| self.exchanges.announce_unasked(id));
         }
@@ -1044,7 +1055,14 @@ impl Replica {
         let is_due = loading.next_wanted().is_some_and(|offer| offer.urgency == Urgency::Custody);
         let jumps_the_queue =
             loading.is_early() || (is_due && !self.exchanges.has_segments_due(&self.log, &self.transit, id));
-        let first = if jumps_the_queue { self.next_load(id) } else { None };
+        let may_load = !self.exchanges.must_hold_loads(self.cx.now, &self.links, self.me.role, id);
+        if !may_load {
+            self.cx.timers.set(Timer::Offer, self.cx.now + turns::LOOK_AGAIN);
+        }
+        let first = if jumps_the_queue && may_load { self.next_load(id) } else { None };
+        if self.exchanges[&id].awaits_camps_news(&self.log) {
+            return first;
+        }
         let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
         let backlog = backlog
             .or_else(|| self.exchanges.next_annex(&*self.cx.disk, &self.log, id))
@@ -1058,8 +1076,11 @@ impl Replica {
                 (id, self.links.peer(id)?),
             )
         });
-        let wanted = backlog.or_else(|| self.next_leftover(id)).or_else(|| self.next_load(id));
-        wanted.or_else(|| self.exchanges.announce_unasked(id))
+        let wanted = backlog.or_else(|| self.next_leftover(id));
+        if !may_load {
+            return wanted;
+        }
+        wanted.or_else(|| self.next_load(id)).or_else(|| self.exchanges.announce_unasked(id))
     }
 
     /// A write is stuck if it has no position, or one that a peer with room for it could not be brought up to.

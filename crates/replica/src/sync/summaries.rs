@@ -19,6 +19,7 @@ use crate::log::{Base, Entry, Offset, Segment, forks, write_proofs};
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
 use crate::storage::{log_holes, log_reset};
+use crate::sync::leaving_first::CampsNews;
 use crate::sync::transit::{Elsewhere, Transit};
 use crate::sync::vouching::{Voucher, voucher};
 use crate::sync::{Exchange, Exchanges, annexes};
@@ -426,6 +427,12 @@ impl Replica {
         {
             self.exchanges.entry(id).and_modify(|exchange| exchange.has_tips_left = tips.is_full());
             self.send(id, SyncMessage::Tips(tips));
+        }
+        if let Some((peer, exchange)) = self.links.peer(id).zip(self.exchanges.get_mut(&id))
+            && is_first
+            && self.me.role.is_vehicle()
+        {
+            exchange.camps_news = CampsNews::of(peer, &exchange.confirmed, &self.log, &self.membership);
         }
         let overtakers = if is_first {
             self.sealed_writes().find_overtakers(self.links.peer(id), &self.exchanges[&id], &sent)

@@ -4,18 +4,23 @@
 //! Were they all served at once, an overloaded camp's passes would go on nothing else. So the vehicle joins the
 //! hub's exchange first, and then theirs, a few at a time. Each sender knows only its own backlog, so the vehicle also
 //! takes what has not left the camp yet, from all of them, before it takes further copies from any.
+//!
+//! A write that a full hub has refused is in no segment, so nobody can find it until it has crossed whole. It is also on
+//! the fewest disks. Members that have such writes are served first, and no bundle crosses until those have come.
 
 use floodline_fleet::Role;
 
 use super::{Exchange, Exchanges};
 use crate::camp::repeater::HUB_ANSWERS_WITHIN;
 use crate::context::Context;
-use crate::link::message::Bond;
+use crate::link::message::{Bond, Urgency};
 use crate::link::{Link, Links};
 use crate::storage::rows::fingerprint;
 use crate::timers::Timer;
-use crate::{LinkId, Millis};
+use crate::{LinkId, Millis, Wire};
 
+/// From this version on, a member says in its `Join` whether it has writes with no position.
+pub(super) const SINCE: Wire = Wire(19);
 const MAX_SERVED: usize = 3;
 /// After this long one member is served even while the hub is, since it may hold a camp's only copies.
 const LONGEST_WAIT: Millis = Millis::seconds(20);
@@ -25,6 +30,25 @@ const STALLED: Millis = Millis::seconds(5);
 /// A peer that has sent a batch of writes this lately is taken to have more. One batch takes less on a shared radio.
 const BATCHES_COME_WITHIN: Millis = Millis::seconds(3);
 
+/// The offers that a vehicle puts off. Each includes those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Deferral {
+    Nothing,
+    FurtherCopies,
+    AllButAnswers,
+}
+
+impl Deferral {
+    /// The least deferral that includes an offer of that urgency, if any does.
+    pub fn of(urgency: Urgency) -> Option<Self> {
+        match urgency {
+            Urgency::Asked => None,
+            Urgency::Custody => Some(Self::AllButAnswers),
+            _ => Some(Self::FurtherCopies),
+        }
+    }
+}
+
 impl Exchange {
     fn is_sending_writes(&self, now: Millis) -> bool {
         self.last_batch.is_some_and(|then| now - then < BATCHES_COME_WITHIN)
@@ -32,6 +56,7 @@ impl Exchange {
 
     fn is_busy(&self, now: Millis) -> bool {
         !self.is_drained()
+            || self.has_unplaced_writes(now)
             || self.loading.backlog_bytes() > 0
             || self.has_leftovers_due()
             || self.is_sending_writes(now)
@@ -40,6 +65,18 @@ impl Exchange {
     /// Whether the peer has summaries or bodies on their way, or has yet to say.
     pub(crate) fn may_bring_more(&self) -> bool {
         !self.peer_drained || self.loading.awaits_offer() || self.loading.backlog_bytes() > 0
+    }
+
+    /// Whether the peer has said that it has writes with no position, and may not have sent them all.
+    fn has_unplaced_writes(&self, now: Millis) -> bool {
+        self.bond == Bond::Aside && self.is_peer_overdue && (self.loading.awaits_offer() || self.is_sending_writes(now))
+    }
+
+    /// An offer has come. A member's writes with no position follow its first one.
+    pub(super) fn expect_first_batch(&mut self, now: Millis) {
+        if self.loading.awaits_offer() && self.has_unplaced_writes(now) {
+            self.last_batch = Some(now);
+        }
     }
 
     /// Whether the peer is sending what has not left its camp yet, or is a member that may be about to.
@@ -69,16 +106,45 @@ impl Exchanges {
     /// The waiting members draw lots at each pass. They link in much the same order every time, and no vehicle knows whom
     /// the others have served, so the last would otherwise get no turn until the first had nothing left.
     fn next_in_turn(&self, links: &Links) -> Option<LinkId> {
-        let waiting = self.iter().filter(|(_, exchange)| !exchange.joined).map(|(&id, _)| id);
-        waiting.min_by_key(|id| fingerprint(&(id.0, links.get(id).map(|link| link.opened))))
+        let waiting = self.iter().filter(|(_, exchange)| !exchange.joined);
+        let lot = |id: &LinkId| fingerprint(&(id.0, links.get(id).map(|link| link.opened)));
+        waiting.min_by_key(|&(id, exchange)| (!exchange.is_peer_overdue, lot(id))).map(|(&id, _)| id)
     }
 
-    /// Whether this vehicle should put off a peer's further copies, for the sake of other peers' first ones.
-    pub(super) fn must_defer(&self, now: Millis, links: &Links, role: Role, id: LinkId) -> bool {
+    /// Whether writes with no position are coming to this vehicle, or waiting for their turn.
+    fn expect_unplaced_writes(&self, now: Millis, links: &Links, role: Role) -> bool {
+        let has_some = |(&id, it): (&LinkId, &Exchange)| {
+            it.has_unplaced_writes(now) && (!it.joined || links.is_heard_lately(now, id))
+        };
+        role.is_vehicle() && self.iter().any(has_some)
+    }
+
+    /// Whether this vehicle's next load should wait for those. An answer does not, since somebody is waiting for it.
+    pub(super) fn must_hold_loads(&self, now: Millis, links: &Links, role: Role, id: LinkId) -> bool {
+        self.expect_unplaced_writes(now, links, role)
+            && self[&id].loading.next_wanted().is_none_or(|offer| offer.urgency != Urgency::Asked)
+    }
+
+    /// Which of a peer's offers this vehicle should put off, for the sake of what other peers have.
+    pub(super) fn deferral(&self, now: Millis, links: &Links, role: Role, id: LinkId) -> Deferral {
         let comes_first = |(&other, it): (&LinkId, &Exchange)| {
             other != id && (!it.joined || (it.has_first_copies(now) && links.is_heard_lately(now, other)))
         };
-        role.is_vehicle() && self.iter().any(comes_first)
+        // Members whose bundles were put off would otherwise all send at once, and each be cut within one.
+        let is_sending = |&(&other, it): &(&LinkId, &Exchange)| {
+            other != id && it.bond == Bond::Aside && it.loading.expects_custody() && links.is_heard_lately(now, other)
+        };
+        if !role.is_vehicle() {
+            Deferral::Nothing
+        } else if self.expect_unplaced_writes(now, links, role)
+            || (self[&id].bond == Bond::Aside && self.iter().filter(is_sending).count() >= MAX_SERVED)
+        {
+            Deferral::AllButAnswers
+        } else if self.iter().any(comes_first) {
+            Deferral::FurtherCopies
+        } else {
+            Deferral::Nothing
+        }
     }
 
     /// The next exchange to join, if its turn has come.
@@ -96,8 +162,11 @@ impl Exchanges {
             it.ration.is_in_force() && !it.overdue && !it.is_peer_overdue && links.is_heard_lately(cx.now, hub)
         };
         let has_waited = has_waited && !self.iter().any(keeps_the_radio);
-        if self.iter().filter(is_served).count()
-            >= if self.is_busy_with_a_hub(cx.now, links) { has_waited.into() } else { MAX_SERVED }
+        let is_too_soon =
+            !self[&id].is_peer_overdue && !has_waited && self.expect_unplaced_writes(cx.now, links, Role::Truck);
+        if is_too_soon
+            || self.iter().filter(is_served).count()
+                >= if self.is_busy_with_a_hub(cx.now, links) { has_waited.into() } else { MAX_SERVED }
         {
             cx.timers.set(Timer::Offer, cx.now + LOOK_AGAIN);
             return None;
