@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::io::Write;
 
+use floodline_meter::{Work, count};
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::stream::raw::{CParameter, DParameter, Decoder, Operation};
 use zstd::stream::write::Encoder;
@@ -25,6 +26,7 @@ fn compressor() -> Compressor<'static> {
 
 /// Compresses prose, with tables that a handheld can afford.
 pub fn deflate(bytes: &[u8]) -> Vec<u8> {
+    count(Work::CompressedByte, bytes.len());
     let packed = match bytes.len() {
         ..=SHORT_BYTES => COMPRESSOR.with_borrow_mut(|it| it.compress(bytes)),
         _ => compressor().compress(bytes),
@@ -38,6 +40,7 @@ pub fn deflate(bytes: &[u8]) -> Vec<u8> {
 pub fn deflate_quickly(bytes: &[u8]) -> Vec<u8> {
     match bytes.len() {
         ..=QUICK_BYTES => {
+            count(Work::CompressedByte, bytes.len() / 5);
             QUICK_COMPRESSOR.with_borrow_mut(|it| it.compress(bytes)).expect("compressing in memory cannot fail")
         }
         _ => deflate(bytes),
@@ -78,6 +81,7 @@ impl Default for Deflater {
 
 impl Deflater {
     pub fn deflate(&mut self, message: &[u8]) -> Vec<u8> {
+        count(Work::CompressedByte, message.len());
         self.0.write_all(message).and_then(|()| self.0.flush()).expect("compressing in memory cannot fail");
         std::mem::take(self.0.get_mut())
     }

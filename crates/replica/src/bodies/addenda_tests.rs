@@ -134,6 +134,46 @@ fn a_peer_that_has_an_addendum_is_not_offered_it_at_every_pass() {
     assert_eq!(offered, [true, false]);
 }
 
+/// The trunk truck has been given 40 more notes, in eight addenda. Returns a record, and the addenda's stored size.
+fn noted_often() -> (Testbed, RecordId, u64) {
+    let (mut bed, record) = noted();
+    bed.meet(TRUNK, HOME);
+    for batch in 0..8 {
+        for n in 5 * batch..5 * batch + 5 {
+            bed.edit(ABROAD, record, json!({"set": {format!("note_{n}"): noise(100 + n, 200)}}));
+        }
+        bed.meet(TRUNK, ABROAD);
+    }
+    let new = carried(&bed, TRUNK)
+        .into_iter()
+        .filter(|offer| matches!(offer.load, Load::Addendum(address) if !bed.devices[HOME].addenda.has_had(address)));
+    let stored = new.map(|offer| u64::from(offer.bytes)).sum();
+    (bed, record, stored)
+}
+
+/// The bytes of bodies that the trunk truck then brings home.
+fn deliver(bed: &mut Testbed, record: RecordId) -> u64 {
+    let before = bed.devices[HOME].tally.contact.bodies;
+    bed.meet(TRUNK, HOME);
+    let view = bed.read(HOME, record).unwrap();
+    assert!((0..40).all(|n| view.value(&format!("note_{n}")) == Some(&noise(100 + n, 200))));
+    bed.devices[HOME].tally.contact.bodies - before
+}
+
+#[test]
+fn a_note_crosses_without_the_summary_that_the_peer_has() {
+    let (mut bed, record, stored) = noted_often();
+    let crossed = deliver(&mut bed, record);
+    assert!(crossed + 40 * 40 < stored, "{crossed} bytes crossed, of {stored} that are stored");
+}
+
+#[test]
+fn a_peer_on_wire_version_18_is_sent_addenda_as_they_are_stored() {
+    let (mut bed, record, stored) = noted_often();
+    bed.devices[HOME].cx.wire = crate::Wire::BASE;
+    assert!(deliver(&mut bed, record) >= stored);
+}
+
 #[test]
 fn an_addendum_that_a_carrier_has_altered_is_refused() {
     let (mut bed, _) = noted();

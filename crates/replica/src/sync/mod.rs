@@ -336,9 +336,12 @@ impl Exchange {
         })
     }
 
+    fn has_stuck_due(&self) -> bool {
+        self.stuck.as_ref().is_some_and(|stuck| !stuck.is_empty())
+    }
+
     fn has_leftovers_due(&self) -> bool {
-        let has_stuck = self.stuck.as_ref().is_some_and(|stuck| !stuck.is_empty());
-        has_stuck || (self.unblocking.has_more() && self.loading.has_nothing_to_send())
+        self.has_stuck_due() || (self.unblocking.has_more() && self.loading.has_nothing_to_send())
     }
 }
 
@@ -800,10 +803,7 @@ impl Replica {
             SyncMessage::Attestation(it) if it.witness == self.me.device => return Err(Fault::Forged),
             SyncMessage::Attestation(it) => self.hub.doubts().take_answer(&self.cx, &self.membership, id, it)?,
             SyncMessage::Piece(piece) => self.take_piece(id, piece)?,
-            SyncMessage::Offer { offers, early } => {
-                exchange.expect_first_batch(self.cx.now);
-                exchange.loading.take_offer(offers, early)?
-            }
+            SyncMessage::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
             SyncMessage::Unasked(offer) if exchange.bond == Bond::Far => exchange.loading.expect_unasked(offer)?,
             SyncMessage::Unasked(_) => return Err(Fault::OutOfTurn),
             SyncMessage::Push(message) => exchange.loading.pushing.receive(message)?,
@@ -950,7 +950,9 @@ impl Replica {
             self.offer(id);
             self.answer_offer(id);
             self.invite_put_off(id);
-            self.ask_for_rescue(id);
+            if !self.exchanges[&id].has_stuck_due() {
+                self.ask_for_rescue(id);
+            }
             let exchange = &self.exchanges[&id];
             if self.cx.now < exchange.yields_until {
                 self.cx.timers.set(Timer::Offer, exchange.yields_until);

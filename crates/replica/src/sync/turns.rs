@@ -56,7 +56,7 @@ impl Exchange {
 
     fn is_busy(&self, now: Millis) -> bool {
         !self.is_drained()
-            || self.has_unplaced_writes(now)
+            || self.has_unplaced_writes()
             || self.loading.backlog_bytes() > 0
             || self.has_leftovers_due()
             || self.is_sending_writes(now)
@@ -67,16 +67,14 @@ impl Exchange {
         !self.peer_drained || self.loading.awaits_offer() || self.loading.backlog_bytes() > 0
     }
 
-    /// Whether the peer has said that it has writes with no position, and may not have sent them all.
-    fn has_unplaced_writes(&self, now: Millis) -> bool {
-        self.bond == Bond::Aside && self.is_peer_overdue && (self.loading.awaits_offer() || self.is_sending_writes(now))
+    /// Whether the peer has said that it has writes with no position, and has yet to send them all.
+    fn has_unplaced_writes(&self) -> bool {
+        self.bond == Bond::Aside && self.is_peer_overdue && self.loading.awaits_offer()
     }
 
-    /// An offer has come. A member's writes with no position follow its first one.
-    pub(super) fn expect_first_batch(&mut self, now: Millis) {
-        if self.loading.awaits_offer() && self.has_unplaced_writes(now) {
-            self.last_batch = Some(now);
-        }
+    /// A member makes its first offer only after those writes, and so tells the vehicle that they have ended.
+    pub(super) fn holds_first_offer(&self, role: Role) -> bool {
+        self.bond == Bond::Aside && !role.is_vehicle() && self.loading.is_early() && self.has_stuck_due()
     }
 
     /// Whether the peer is sending what has not left its camp yet, or is a member that may be about to.
@@ -96,11 +94,21 @@ impl Links {
 impl Exchanges {
     /// Whether this vehicle and a hub have summaries left to exchange.
     pub(crate) fn is_busy_with_a_hub(&self, now: Millis, links: &Links) -> bool {
+        self.has_a_hub_that(now, links, |hub| !hub.is_drained())
+    }
+
+    /// Whether a hub has summaries left for this vehicle.
+    fn awaits_a_hub(&self, now: Millis, links: &Links) -> bool {
+        self.has_a_hub_that(now, links, |hub| !hub.peer_drained)
+    }
+
+    /// A hub that has been dialled, and has yet to open its exchange, counts too.
+    fn has_a_hub_that(&self, now: Millis, links: &Links, is_so: impl Fn(&Exchange) -> bool) -> bool {
         let mut dialled = links.iter().filter(|&(&id, link)| {
             let may_be_asleep = link.received == 0 && now - link.opened >= HUB_ANSWERS_WITHIN;
             link.address.is_some() && links.is_heard_lately(now, id) && !may_be_asleep
         });
-        dialled.any(|(id, _)| self.get(id).is_none_or(|hub| !hub.is_drained()))
+        dialled.any(|(id, _)| self.get(id).is_none_or(&is_so))
     }
 
     /// The waiting members draw lots at each pass. They link in much the same order every time, and no vehicle knows whom
@@ -111,12 +119,12 @@ impl Exchanges {
         waiting.min_by_key(|&(id, exchange)| (!exchange.is_peer_overdue, lot(id))).map(|(&id, _)| id)
     }
 
-    /// Whether writes with no position are coming to this vehicle, or waiting for their turn.
+    /// Whether writes with no position are coming to this vehicle, or are next. The hub's summaries come before them.
     fn expect_unplaced_writes(&self, now: Millis, links: &Links, role: Role) -> bool {
         let has_some = |(&id, it): (&LinkId, &Exchange)| {
-            it.has_unplaced_writes(now) && (!it.joined || links.is_heard_lately(now, id))
+            it.has_unplaced_writes() && (!it.joined || links.is_heard_lately(now, id))
         };
-        role.is_vehicle() && self.iter().any(has_some)
+        role.is_vehicle() && self.iter().any(has_some) && !self.awaits_a_hub(now, links)
     }
 
     /// Whether this vehicle's next load should wait for those. An answer does not, since somebody is waiting for it.
@@ -162,12 +170,13 @@ impl Exchanges {
             it.ration.is_in_force() && !it.overdue && !it.is_peer_overdue && links.is_heard_lately(cx.now, hub)
         };
         let has_waited = has_waited && !self.iter().any(keeps_the_radio);
-        let is_too_soon =
-            !self[&id].is_peer_overdue && !has_waited && self.expect_unplaced_writes(cx.now, links, Role::Truck);
-        if is_too_soon
-            || self.iter().filter(is_served).count()
-                >= if self.is_busy_with_a_hub(cx.now, links) { has_waited.into() } else { MAX_SERVED }
-        {
+        let most_served = match self.expect_unplaced_writes(cx.now, links, Role::Truck) {
+            true if self[&id].has_unplaced_writes() => MAX_SERVED,
+            true => has_waited.into(),
+            false if self.is_busy_with_a_hub(cx.now, links) => has_waited.into(),
+            false => MAX_SERVED,
+        };
+        if self.iter().filter(is_served).count() >= most_served {
             cx.timers.set(Timer::Offer, cx.now + LOOK_AGAIN);
             return None;
         }
