@@ -13,7 +13,7 @@ wait 5m
 create h0 ana sighting name=Ana_Ruiz
 wait 1m
 pass t0 a
-meet t0 hill 30s 75KB
+meet t0 hill 30s 50KB
 wait 2m
 pass t0 a
 expect s0 finds Ana Ruiz
