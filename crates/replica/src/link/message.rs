@@ -282,6 +282,11 @@ pub(crate) enum SyncMessage {
     TipsCompared(Box<forks::Compared>),
     /// The bundle that you have sent is false.
     Disproof(crate::sync::false_bundles::Disproof),
+    /// From wire version 19, in place of a long `Refresh`: its encoding is made of these chunks.
+    RefreshInChunks(Vec<crate::member::rescue::chunks::Id>),
+    /// I lack those at these indexes.
+    WantChunks(Vec<std::ops::Range<u32>>),
+    Chunks(Vec<serde_bytes::ByteBuf>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -346,8 +351,7 @@ pub(crate) struct Prefix {
 /// A light bundle of edits that is this old goes ahead of the backlog of other bundles.
 const EDITS_OVERDUE_HOURS: u8 = 36;
 
-/// An addendum's first copy is all that is making its texts' records whole. It goes after pressing pushes and any bundle's
-/// first hand-over, but ahead of the spare copies of a young bundle.
+/// The fixed rank of an addendum's first copy as release 0.3.0 offers it. Both ends of a link must rank alike.
 const ADDENDUM_STEP: u32 = 11;
 
 /// Among bundles that lack custody, those up to this size go first, since one large one can take a short pass whole.
