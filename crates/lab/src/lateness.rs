@@ -175,13 +175,21 @@ impl<'a> Network<'a> {
         let rows: Vec<Vec<_>> = rows.map(Iterator::collect).collect();
 
         let never = vec![NEVER; self.places.len()];
-        let (mut all, mut copies) = (BTreeMap::new(), HashMap::<(usize, PlaceNo), u32>::new());
+        let (mut all, mut copies) = (BTreeMap::<usize, Travels>::new(), HashMap::<(usize, PlaceNo), u32>::new());
         let camp = |name: &Option<String>| self.numbers.get(name.as_deref()?).copied();
         let mut camps: Vec<_> = history.devices.iter().map(|device| camp(&device.camp)).collect();
         for event in &history.events {
             let (device, at) = (index(event.device), time(event.at));
             match &event.what {
                 What::Befell(Fate::Moved(to)) => camps[device] = camp(to),
+                // The next inspection lists all that is left as gained.
+                What::Befell(Fate::DiskLost) => {
+                    for (number, travels) in &mut all {
+                        if copies.remove(&(*number, device)).is_some_and(|count| count > 0) {
+                            travels.gaps.entry(device).or_default().push(at..NEVER);
+                        }
+                    }
+                }
                 What::Disk { gained, dropped, .. } => {
                     for &(number, piece) in gained.iter().flat_map(|&row| &rows[row as usize]) {
                         let origin = camps[device].unwrap_or(device);

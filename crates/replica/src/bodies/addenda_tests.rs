@@ -172,17 +172,13 @@ fn deliver(bed: &mut Testbed, record: RecordId) -> u64 {
 }
 
 #[test]
-fn a_note_crosses_without_the_summary_that_the_peer_has() {
-    let (mut bed, record, stored) = noted_often();
-    let crossed = deliver(&mut bed, record);
-    assert!(crossed + 40 * 40 < stored, "{crossed} bytes crossed, of {stored} that are stored");
-}
-
-#[test]
-fn a_peer_on_wire_version_18_is_sent_addenda_as_they_are_stored() {
-    let (mut bed, record, stored) = noted_often();
-    bed.devices[HOME].cx.wire = crate::Wire::BASE;
-    assert!(deliver(&mut bed, record) >= stored);
+fn a_note_crosses_without_the_summary_that_the_peer_has_unless_it_speaks_wire_version_18() {
+    let [(whole, stored), (short, _)] = [crate::Wire::BASE, crate::Wire::default()].map(|wire| {
+        let (mut bed, record, stored) = noted_often();
+        bed.devices[HOME].cx.wire = wire;
+        (deliver(&mut bed, record), stored)
+    });
+    assert!(whole >= stored && short + 40 * 40 < whole, "{short} and {whole} bytes crossed, of {stored} stored");
 }
 
 #[test]
