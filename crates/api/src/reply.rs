@@ -174,6 +174,13 @@ impl Reading {
             Self::UnavailableHere { .. } | Self::Erased => None,
         }
     }
+
+    pub fn into_view(self) -> Option<RecordView> {
+        match self {
+            Self::Whole(view) | Self::Partial(view) => Some(view),
+            Self::UnavailableHere { .. } | Self::Erased => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -440,7 +447,7 @@ pub enum Scope {
 pub struct CampNews {
     pub camp: String,
     /// The entry is for the whole of another district, and `camp` is its name followed by "(district)". Its age is that of
-    /// the latest news that the district has published, so some of its camps' news will be older.
+    /// the latest news that has come from the district, so some of its camps' news will be older.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub district: bool,
     /// Seconds since the latest news from it was written. Null if none has arrived, or none can be dated.

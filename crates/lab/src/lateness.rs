@@ -183,7 +183,7 @@ impl<'a> Network<'a> {
             match &event.what {
                 What::Befell(Fate::Moved(to)) => camps[device] = camp(to),
                 // The next inspection lists all that is left as gained.
-                What::Befell(Fate::DiskLost) => {
+                What::Befell(Fate::DiskLost | Fate::Salvaged) => {
                     for (number, travels) in &mut all {
                         if copies.remove(&(*number, device)).is_some_and(|count| count > 0) {
                             travels.gaps.entry(device).or_default().push(at..NEVER);
