@@ -21,9 +21,12 @@ pub(crate) fn overtakes(offer: &Offer, other: &Offer) -> bool {
     is_pressing(offer) && is_addendum(other)
 }
 
-/// Moves what is pressing ahead of the first addendum, in a list that is sorted by rank.
-pub(crate) fn put_ahead<T>(sorted: &mut [T], offer: impl Fn(&T) -> &Offer) {
-    if let Some(first) = sorted.iter().position(|it| is_addendum(offer(it))) {
+/// In a list that is sorted by rank, moves what is pressing ahead of all that waits for an addendum. That may be one of
+/// the list's own, or one that is `coming` the other way.
+pub(crate) fn put_ahead<T>(sorted: &mut [T], offer: impl Fn(&T) -> &Offer, coming: impl Iterator<Item = Offer>) {
+    let best = coming.filter(is_addendum).map(|it| it.rank()).min();
+    let waits = |it: &Offer| is_addendum(it) || best.is_some_and(|best| best < it.rank());
+    if let Some(first) = sorted.iter().position(|it| waits(offer(it))) {
         sorted[first..].sort_by_key(|it| !is_pressing(offer(it)));
     }
 }
