@@ -14,6 +14,7 @@ pub(crate) mod drives;
 pub(crate) mod false_bundles;
 pub(crate) mod handover;
 mod handover_queue;
+mod leaving_first;
 mod memory_relay;
 mod overtaking;
 mod pieces;
@@ -21,6 +22,7 @@ pub(crate) mod placed;
 mod rate;
 mod ration;
 mod sealed_writes;
+mod short_forms;
 mod stale_offers;
 mod summaries;
 mod table;
@@ -41,11 +43,14 @@ use self::blocked::Unblocking;
 use self::bodies::Loading;
 pub(crate) use self::carrying::IdRuns;
 pub(crate) use self::deltas::PastLinks;
+use self::leaving_first::CampsNews;
 pub(crate) use self::memory_relay::{MemoryRelay, memory_allowance, segment_allowance};
 pub(crate) use self::pieces::Partials;
 use self::pieces::{Incoming, Outgoing};
 use self::ration::Ration;
 pub(crate) use self::sealed_writes::SealedWrites;
+use self::short_forms::ShortForms;
+pub(crate) use self::short_forms::Shortened;
 use self::stale_offers::OwedReceipts;
 use self::summaries::{Feeding, Following};
 pub(crate) use self::table::Exchanges;
@@ -153,6 +158,7 @@ pub(crate) struct Exchange {
     /// While this device follows the peer's log.
     following: Option<Following>,
     deltas: Deltas,
+    short_forms: ShortForms,
     /// This device stopped following, for lack of this much room.
     paused: Option<u64>,
     /// The peer's versions of notices, once it has joined.
@@ -169,6 +175,7 @@ pub(crate) struct Exchange {
     is_catching_up: bool,
     overdue: bool,
     is_peer_overdue: bool,
+    camps_news: CampsNews,
     ration: Ration,
     annexes: Annexes,
     loading: Loading,
@@ -337,9 +344,12 @@ impl Exchange {
         })
     }
 
+    fn has_stuck_due(&self) -> bool {
+        self.stuck.as_ref().is_some_and(|stuck| !stuck.is_empty())
+    }
+
     fn has_leftovers_due(&self) -> bool {
-        let has_stuck = self.stuck.as_ref().is_some_and(|stuck| !stuck.is_empty());
-        has_stuck || (self.unblocking.has_more() && self.loading.has_nothing_to_send())
+        self.has_stuck_due() || (self.unblocking.has_more() && self.loading.has_nothing_to_send())
     }
 }
 
@@ -449,6 +459,7 @@ impl Replica {
             awaits_vector: false,
             following: None,
             deltas: self.past_links.open(self.links.peer(id), model_bytes),
+            short_forms: ShortForms::new(self.links[&id].wire(), is_rationed && model_bytes > 0),
             paused: None,
             their_notices: None,
             notices_due: BTreeSet::new(),
@@ -460,6 +471,7 @@ impl Replica {
             is_catching_up: false,
             overdue,
             is_peer_overdue: false,
+            camps_news: CampsNews::default(),
             ration: if is_rationed { Ration::new(overdue) } else { Ration::lifted() },
             annexes: Annexes::default(),
             loading: Loading::default(),
@@ -508,7 +520,8 @@ impl Replica {
         let mut follow = self.should_follow(id).then(|| self.follow(id));
         let omitted = follow.as_mut().and_then(|follow| self.log.abridge(follow.vector.as_mut()?, self.cx.wall));
         let answers = self.list_answers(id);
-        let overdue = self.exchanges[&id].overdue;
+        let has_unplaced = bond == Bond::Aside && self.links[&id].wire() >= turns::SINCE && self.has_stuck_writes();
+        let overdue = self.exchanges[&id].overdue || has_unplaced;
         let wants_everything = (self.holds_everything || self.districts.is_headquarters()) && bond != Bond::Thin;
         self.send(
             id,
@@ -968,7 +981,9 @@ impl Replica {
             self.offer(id);
             self.answer_offer(id);
             self.invite_put_off(id);
-            self.ask_for_rescue(id);
+            if !self.exchanges[&id].has_stuck_due() {
+                self.ask_for_rescue(id);
+            }
             let rescuer = (self.me.device, &self.log, &self.log_holes);
             rescue::answer_when_free(&mut self.cx, rescuer, &mut self.links, &mut self.exchanges, id);
             let exchange = &self.exchanges[&id];
@@ -1063,6 +1078,9 @@ impl Replica {
                     return Some(other);
                 }
             }
+            if self.exchanges[&id].awaits_camps_news(&self.log) {
+                return None;
+            }
             let summaries = self.next_summaries(id).or_else(|| self.exchanges.say_summaries_sent(id));
             return summaries.or_else(|| self.exchanges.announce_unasked(id));
         }
@@ -1079,7 +1097,14 @@ impl Replica {
         let is_due = loading.next_wanted().is_some_and(|offer| offer.urgency == Urgency::Custody);
         let jumps_the_queue =
             loading.is_early() || (is_due && !self.exchanges.has_segments_due(&self.log, &self.transit, id));
-        let first = if jumps_the_queue { self.next_load(id) } else { None };
+        let may_load = !self.exchanges.must_hold_loads(self.cx.now, &self.links, self.me.role, id);
+        if !may_load {
+            self.cx.timers.set(Timer::Offer, self.cx.now + turns::LOOK_AGAIN);
+        }
+        let first = if jumps_the_queue && may_load { self.next_load(id) } else { None };
+        if self.exchanges[&id].awaits_camps_news(&self.log) {
+            return first;
+        }
         let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
         let backlog = backlog
             .or_else(|| self.exchanges.next_annex(&mut self.cx, &self.log, id))
@@ -1093,8 +1118,11 @@ impl Replica {
                 (id, self.links.peer(id)?),
             )
         });
-        let wanted = backlog.or_else(|| self.next_leftover(id)).or_else(|| self.next_load(id));
-        wanted.or_else(|| self.exchanges.announce_unasked(id))
+        let wanted = backlog.or_else(|| self.next_leftover(id));
+        if !may_load {
+            return wanted;
+        }
+        wanted.or_else(|| self.next_load(id)).or_else(|| self.exchanges.announce_unasked(id))
     }
 
     /// A write is stuck if it has no position, or one that a peer with room for it could not be brought up to.
