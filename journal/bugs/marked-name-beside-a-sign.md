@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** A marked name inside another name counted only if it left two more words. With one more, the entry was a namesake with a second surname, whom a sex or an age frees.
 
-**Fix.** A sign or a possessive counts as a word, since no single name has one. We weighed never freeing a name with one more word. That would hide every "Ana Ruiz Lopez" of any age from her family, so "Ana Ruiz husband", with no sign, still counts as a namesake, and docs/families.md says so.
+**Fix.** A sign, a number or a possessive counts as a word, since no single name has one. We weighed never freeing a name with one more word. That would hide every "Ana Ruiz Lopez" of any age from her family, so "Ana Ruiz husband", with no sign, still counts as a namesake, as does "Pedro, Ana Ruiz", and docs/families.md says so.
 
 **Test.** `a_longer_form_of_a_name_leaves_no_words_to_spare` in `crates/desk/src/mentions.rs`.

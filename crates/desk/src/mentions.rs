@@ -52,13 +52,11 @@ impl<K> Default for NameSet<K> {
 impl<K: Clone> NameSet<K> {
     /// A name that is given in two scripts, as in "王建国 Wang Jianguo", is looked for in each of them too.
     pub fn add(&mut self, name: &str, key: K) {
-        let unspaced = name.split(|it: char| !(it.is_whitespace() || (is_in_a_word(it) && is_unspaced(it))));
-        let unspaced = unspaced.filter(|part| part.chars().filter(|&it| is_in_a_word(it)).count() > 1);
-        let spaced = name.split(is_unspaced).filter(|part| words(part, &JOINERS).len() > 1);
-        let parts = unspaced.chain(spaced).map(|part| part.trim_matches(|it| !is_in_a_word(it)));
-        let is_whole =
-            |part: &str| name.chars().filter(|&it| is_in_a_word(it)).eq(part.chars().filter(|&it| is_in_a_word(it)));
-        parts.filter(|part| !is_whole(part)).chain([name]).for_each(|form| self.add_form(form, key.clone()));
+        let letters = |text: &str| String::from_iter(text.chars().filter(|&it| is_in_a_word(it)));
+        for form in other_forms(name).iter().filter(|form| letters(form) != letters(name)).map(|it| &**it).chain([name])
+        {
+            self.add_form(form, key.clone());
+        }
     }
 
     fn add_form(&mut self, name: &str, key: K) {
@@ -103,7 +101,10 @@ impl<K: Clone> NameSet<K> {
         }
         let mut found = self.unspaced_mentions(text, spare);
         let ways = [words(text, &JOINERS), words(text, &[])];
-        let longest = MAX_WORDS.min((ways[0].len() + usize::from(has_a_sign_for_a_word(text))).saturating_sub(spare));
+        let longest = MAX_WORDS.min(
+            (ways[0].len() + usize::from(has_a_sign_for_a_word(text)) + usize::from(text.contains(char::is_numeric)))
+                .saturating_sub(spare),
+        );
         let runs = ways.iter().flat_map(|words| (1..=longest).flat_map(|length| words.windows(length)));
         for run in BTreeSet::from_iter(runs) {
             let at = run[0].0..run[run.len() - 1].1;
@@ -170,12 +171,29 @@ fn is_in_a_word(letter: char) -> bool {
     letter.is_alphabetic() || is_combining_mark(letter)
 }
 
+/// The whole names that a name has in it, if it is in a script without spaces and adds another spelling. A sign parts no
+/// name, since one stands between the parts of "ルーシー・スミス", and a single word in brackets is a remark.
+fn other_forms(name: &str) -> BTreeSet<String> {
+    let mut forms = BTreeSet::new();
+    let is_unspaced_letter = |it| is_in_a_word(it) && is_unspaced(it);
+    for (nth, part) in name.split(['(', ')', '（', '）']).enumerate().filter(|_| name.contains(is_unspaced_letter)) {
+        let unspaced = String::from_iter(part.chars().filter(|&it| is_unspaced(it) || it.is_whitespace()));
+        let spaced = part.replace(is_unspaced, " ");
+        let (has_unspaced, spaced_words) =
+            (unspaced.chars().filter(|&it| is_in_a_word(it)).count() > 1, words(&spaced, &JOINERS).len());
+        let is_a_remark = nth > 0 && part.split_whitespace().count() == 1;
+        forms.extend((has_unspaced && spaced_words != 1 && !is_a_remark).then(|| unspaced.trim().to_owned()));
+        forms.extend((spaced_words > 1).then(|| spaced.trim().to_owned()));
+    }
+    forms
+}
+
 /// Whether a text has what no single name has: a sign such as that of "Pedro & Ana Ruiz", or a possessive.
 fn has_a_sign_for_a_word(text: &str) -> bool {
     let is_a_sign = |it: char| {
         !(it.is_alphanumeric() || is_in_a_word(it) || is_invisible(it) || JOINERS.contains(&it) || ".,".contains(it))
     };
-    let is_a_possessive = |word: &str| word.strip_suffix(['s', 'S']).is_some_and(|it| it.ends_with(['\'', '’']));
+    let is_a_possessive = |word: &str| word.strip_suffix(['s', 'S']).unwrap_or(word).ends_with(['\'', '’', 'ʼ']);
     text.split_whitespace()
         .any(|word| word.contains(is_a_sign) || is_a_possessive(word) || word.chars().all(|it| JOINERS.contains(&it)))
 }
@@ -283,6 +301,22 @@ mod tests {
     }
 
     #[test]
+    fn a_part_of_a_name_between_signs_is_no_name() {
+        for (name, text) in [
+            ("ルーシー・スミス", "ジョン・スミス"),
+            ("买买提·艾力", "买买提·吐尔逊"),
+            ("བསྟན་འཛིན་ཆོས་སྒྲོན", "བསྟན་འཛིན་རྒྱ་མཚོ"),
+            ("佐藤, 花子", "佐藤小学校"),
+            ("田中 美咲（女性）", "女性避難所"),
+            ("Anna 山田", "山田小学校"),
+        ] {
+            let mut names = NameSet::default();
+            names.add(name, ());
+            assert!(names.mentions(text, 0).is_empty() && !names.mentions(name, 0).is_empty(), "{name}");
+        }
+    }
+
+    #[test]
     fn ordinary_places_and_other_people_are_not_taken_for_a_name() {
         for text in
             ["Santa Ana school", "Ruiz farm", "with Omar Khalil", "banana ruins", "山田小学校", "", "12 - 3", "07ada3f"]
@@ -296,8 +330,16 @@ mod tests {
         for name in ["Ana Ruiz Lopez", "Ana Ruiz-Lopez O'Neil", "山田花子"] {
             assert_eq!(named_in(name, 2), [].into(), "{name}");
         }
-        for name in ["Bo Chen+Ana Ruiz", "Pedro & Ana Ruiz", "Ana Ruiz's baby", "Ana Ruiz (husband)", "Ana Ruiz - son"]
-        {
+        for name in [
+            "Bo Chen+Ana Ruiz",
+            "Pedro & Ana Ruiz",
+            "Ana Ruiz's baby",
+            "Ana Ruiz (husband)",
+            "Ana Ruiz - son",
+            "Ana Ruiz' son",
+            "Ana Ruizʼs son",
+            "Ana Ruiz + 1",
+        ] {
             assert_eq!(named_in(name, 2), ["Ana Ruiz"].into(), "{name}");
         }
     }

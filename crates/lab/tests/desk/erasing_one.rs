@@ -171,6 +171,47 @@ fn an_erasure_names_no_namesake_whose_rows_changed_their_beds() {
     assert_eq!(beds_erased_with_namesakes(["7,", "4,"]), ["3"]);
 }
 
+/// Imports a list of namesakes, each as a bed and a note.
+fn import_namesakes(desk: &Laptop, rows: &[&str], options: &[&str]) {
+    let rows = String::from_iter(rows.iter().map(|row| format!("North,Gym,Ali Hassan,30,{row}\n")));
+    let file = desk.file("namesakes.csv", &format!("camp,place,name,age,bed,notes\n{rows}"));
+    desk.says(&[&["import", "rosters", &file], options].concat());
+}
+
+fn exported_namesakes(desk: &Laptop) -> Vec<String> {
+    desk.says(&["export", "rosters"]).lines().filter(|row| row.contains("Ali Hassan")).map(String::from).collect()
+}
+
+#[test]
+fn a_bed_that_has_changed_hands_pairs_no_namesakes() {
+    let norths: [&[&[&str]]; 2] = [&[&["3,insulin", "7,asthma"]], &[&["3,insulin"], &["5,insulin"]]];
+    for lists in norths {
+        let (mut north, south) = Laptop::two_camps();
+        lists.iter().for_each(|rows| import_namesakes(&north, rows, &["--replace"]));
+        import_namesakes(&south, &["5,insulin", "3,asthma"], &[]);
+        north.exchange_with(&south);
+        let notes = |row: &String| ["insulin", "asthma"].map(|note| row.contains(note));
+        let mut listed = Vec::from_iter(exported_namesakes(&north).iter().map(notes));
+        listed.sort();
+        assert_eq!(listed, [[false, true], [true, false]], "{lists:?}");
+    }
+}
+
+#[test]
+fn a_later_namesake_does_not_bring_back_an_erased_guests_copy() {
+    let (mut north, mut south) = Laptop::two_camps();
+    import_namesakes(&north, &["3,"], &[]);
+    import_namesakes(&south, &["5,"], &[]);
+    make_final(&north, &erase(&north, entry_of(&north, "Ali Hassan")));
+    south.exchange_with(&north);
+    assert_eq!(exported_namesakes(&south).len(), 0);
+    import_namesakes(&south, &["9,asthma"], &["--namesakes", "new"]);
+    north.exchange_with(&south);
+    for listed in [&north, &south].map(exported_namesakes) {
+        assert!(listed.len() == 1 && listed[0].contains("asthma"), "{listed:?}");
+    }
+}
+
 #[test]
 fn namesakes_whose_rows_changed_places_are_each_listed_once_and_one_outlasts_the_others_erasure() {
     for souths_beds in [&["7", "3"][..], &["7"], &["3"]] {

@@ -80,8 +80,7 @@ fn add_note(view: &mut RecordView, field: String, values: Vec<ValueView>) {
 impl Twins {
     /// The records that have an entry with a twin.
     pub(in super::super) fn records(&self) -> BTreeSet<RecordId> {
-        let groups = self.groups.values().filter(|group| !group.others.is_empty());
-        groups
+        (self.groups.values())
             .flat_map(|group| group.others.iter().chain([&group.kept.id]))
             .map(|id| id.record)
             .chain(self.stocks.with_twins())
@@ -91,7 +90,7 @@ impl Twins {
     /// Call it once every entry has been noted.
     pub(in super::super) fn note_copy(&mut self, stored: &Stored) {
         let is_a_twin_stock = !self.stocks.twins_of(stored.id.record).is_empty();
-        if is_a_twin_stock || self.groups_of(stored).any(|group| !group.others.is_empty()) {
+        if is_a_twin_stock || self.groups_of(stored).next().is_some() {
             self.copies.insert(stored.id.clone(), Twin::of(stored, self.is_redundant(stored)));
         }
     }

@@ -10,6 +10,7 @@
 //! A page or a search may have only one of two twins, so those ask [`Twins::around`], which looks up the rest.
 
 mod copies;
+mod groups;
 mod guests;
 mod keyless;
 mod look_up;
@@ -19,12 +20,11 @@ mod stock;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{
-    EntryId, IMPORT_KEY, ITEM, Kind, Place, RecordId, RecordView, TellingKeys, ValueView, WITHHELD, is_a_row_key,
-};
+use floodline_api::{EntryId, IMPORT_KEY, ITEM, Kind, Place, RecordId, RecordView, ValueView, WITHHELD, is_a_row_key};
 use floodline_sheets::comparable;
 
 use self::copies::Twin;
+use self::groups::{Group, Groups, Member, Rank};
 pub use self::guests::TwinGuest;
 pub use self::keyless::{Keyless, is_keyless};
 use self::origin::written_key;
@@ -40,38 +40,12 @@ use crate::ids::fingerprint;
 
 #[derive(Default)]
 pub struct Twins {
-    /// What the guests of each roster that has been noted have in common with their twins.
-    keys: BTreeMap<RecordId, TellingKeys>,
-    /// Each group of twin guests, under each of its keys.
-    groups: BTreeMap<String, Group>,
+    groups: Groups,
     stocks: Stocks,
     /// What each entry that has a twin says.
     copies: BTreeMap<EntryId, Twin>,
     /// Each guest who has a twin, even if they have been erased.
     pub guests: BTreeMap<EntryId, TwinGuest>,
-}
-
-/// The least of a group's is that of the entry which is kept.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
-    is_dispensable: bool,
-    is_still_here: bool,
-    is_unmarked: bool,
-    has_no_verdict: bool,
-    rows: Reverse<usize>,
-    id: EntryId,
-}
-
-struct Group {
-    kept: Rank,
-    /// The entries that are not kept.
-    others: Vec<EntryId>,
-    /// An import wrote the kept guest's value.
-    is_as_imported: bool,
-    /// When that value was last written.
-    written_at: Option<i64>,
-    /// For each untouched twin: the guest as imported, and the last second of that row's date.
-    values: BTreeMap<RecordId, (ValueView, Option<i64>)>,
 }
 
 fn is_later(mark: &Mark, as_of: Option<i64>) -> bool {
@@ -164,24 +138,7 @@ impl Twins {
                 let as_of = stored.marks.iter().filter_map(|mark| Some(mark.as_of?.last)).max();
                 (ValueView { by: Some(view.id), ..guest.clone() }, as_of)
             });
-        let keys = self.keys.entry(view.id).or_insert_with(|| TellingKeys::of(&guests::keys_on(view)));
-        for key in keys.get(&stored.id) {
-            let new = || Group {
-                kept: rank.clone(),
-                others: Vec::new(),
-                is_as_imported,
-                written_at,
-                values: BTreeMap::new(),
-            };
-            let group = self.groups.entry(key.clone()).or_insert_with(new);
-            if rank.id != group.kept.id && !group.others.contains(&rank.id) {
-                group.others.push((&rank).max(&group.kept).id.clone());
-            }
-            if rank < group.kept {
-                (group.kept, group.is_as_imported, group.written_at) = (rank.clone(), is_as_imported, written_at);
-            }
-            group.values.extend(untouched.clone().map(|guest| (view.id, guest)));
-        }
+        self.groups.note(view, Member { rank, is_as_imported, written_at, untouched });
     }
 
     pub(super) fn is_redundant(&self, stored: &Stored) -> bool {
@@ -189,7 +146,10 @@ impl Twins {
             return self.stocks.twins_of(stored.id.record).first().is_some_and(|&listed| listed != stored.id.record);
         }
         let is_replaced = |group: &Group| group.kept.id != stored.id;
-        let has_row = |mark| row_keys(stored, mark).iter().filter_map(|key| self.groups.get(key)).any(is_replaced);
+        let has_row = |mark| {
+            let keys = row_keys(stored, mark);
+            self.groups.of(&stored.id).any(|(key, group)| keys.contains(key) && is_replaced(group))
+        };
         // The twin that is kept can show one other value, unless its own was made at a desk before that.
         let has_entry = |group: &Group| {
             let is_shown = |guest: &ValueView| group.is_as_imported || Some(guest.at) <= group.written_at;
@@ -201,17 +161,13 @@ impl Twins {
             && (stored.marks.iter().all(has_row) || self.groups_beyond_rows(stored).any(has_entry))
     }
 
-    fn keys_of<'a>(&'a self, stored: &'a Stored) -> impl Iterator<Item = &'a String> {
-        self.keys.get(&stored.id.record).into_iter().flat_map(|keys| keys.get(&stored.id))
-    }
-
-    fn groups_of<'a>(&'a self, stored: &'a Stored) -> impl Iterator<Item = &'a Group> {
-        self.keys_of(stored).filter_map(|key| self.groups.get(key))
+    fn groups_of(&self, stored: &Stored) -> impl Iterator<Item = &Group> + use<'_> {
+        self.groups.of(&stored.id).map(|(_, group)| group)
     }
 
     /// The groups whose guests may differ in a bed, a date or notes.
-    fn groups_beyond_rows<'a>(&'a self, stored: &'a Stored) -> impl Iterator<Item = &'a Group> {
-        self.keys_of(stored).filter(|key| !is_a_row_key(key)).filter_map(|key| self.groups.get(key))
+    fn groups_beyond_rows(&self, stored: &Stored) -> impl Iterator<Item = &Group> + use<'_> {
+        self.groups.of(&stored.id).filter(|(key, _)| !is_a_row_key(key)).map(|(_, group)| group)
     }
 
     /// Puts the bed that a redundant twin has beside that of a guest who is kept, unless their own lists have had it, or
