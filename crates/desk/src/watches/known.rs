@@ -96,8 +96,8 @@ pub struct Known {
 impl Match {
     /// Brings the match up to date, and marks it as unread if staff would otherwise miss the difference.
     ///
-    /// An undecided match of an open search is announced until it is decided, so its changes need no mark. Once the
-    /// search has ended, only the mark announces anything.
+    /// An undecided match of an open search is announced until it is decided, so its changes need no mark unless it has
+    /// left the case. Once the search has ended, only the mark announces anything.
     pub(super) fn learn(&mut self, known: &Known, is_open: bool) {
         let (shown, was_linked) = (self.verdict, std::mem::replace(&mut self.is_linked, known.is_linked));
         self.verdict = match (known.verdict, shown) {
@@ -116,7 +116,8 @@ impl Match {
             Some(false) if shown == Some(false) => false,
             Some(false) => was_of_the_case || (is_open && !known.is_ruled_out_here),
             Some(true) => has_other_news,
-            None if is_open => false,
+            // A verdict takes two writes, and is a dispute between them. The next run may find it ruled out.
+            None if is_open => was_of_the_case && !known.is_linked,
             None if was_of_the_case => has_other_news || shown.is_some() || !known.is_linked,
             None => known.is_linked && !known.is_outdated,
         };
@@ -126,6 +127,15 @@ impl Match {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_confirmed_match_that_is_ruled_out_is_announced_though_a_run_saw_half_of_the_verdict() {
+        let mut found = Match { verdict: Some(true), is_linked: true, ..Match::new("1-00000001-2".parse().unwrap()) };
+        for verdict in [Verdict::Disputed, Verdict::Different] {
+            found.learn(&Known { verdict: Some(verdict), is_ruled_out_here: true, ..Known::default() }, true);
+        }
+        assert!(found.needs_attention(true));
+    }
 
     #[test]
     fn any_change_to_an_entry_of_the_case_is_announced_whether_or_not_the_search_is_open() {
