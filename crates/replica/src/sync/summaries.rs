@@ -19,6 +19,7 @@ use crate::log::{Base, Entry, Offset, Segment, forks, write_proofs};
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
 use crate::storage::{log_holes, log_reset};
+use crate::sync::leaving_first::CampsNews;
 use crate::sync::transit::{Elsewhere, Transit};
 use crate::sync::vouching::{Voucher, voucher};
 use crate::sync::{Exchange, Exchanges, annexes};
@@ -427,6 +428,12 @@ impl Replica {
             self.exchanges.entry(id).and_modify(|exchange| exchange.has_tips_left = tips.is_full());
             self.send(id, SyncMessage::Tips(tips));
         }
+        if let Some((peer, exchange)) = self.links.peer(id).zip(self.exchanges.get_mut(&id))
+            && is_first
+            && self.me.role.is_vehicle()
+        {
+            exchange.camps_news = CampsNews::of(peer, &exchange.confirmed, &self.log, &self.membership);
+        }
         let overtakers = if is_first {
             self.sealed_writes().find_overtakers(self.links.peer(id), &self.exchanges[&id], &sent)
         } else {
@@ -434,6 +441,8 @@ impl Replica {
         };
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             exchange.overtakers = overtakers;
+            let takes_segments_only = exchange.bond != Bond::Camp || exchange.is_on_route;
+            exchange.awaits_seal |= is_first && takes_segments_only && self.sealer.keeps_a_contact_waiting();
             // A lean peer is full and may refuse the news, and with it all that follows.
             let takes_news_first = is_first && exchange.bond != Bond::Camp && !follow.lean;
             exchange.feeding = Some(Feeding {
@@ -448,6 +457,23 @@ impl Replica {
             });
         }
         Ok(())
+    }
+
+    /// What a contact is sent first depends on what is sealed. So it is sent nothing until then, and is planned again.
+    pub(super) fn is_awaiting_seal(&mut self, id: LinkId) -> bool {
+        let Some(exchange) = self.exchanges.get(&id).filter(|exchange| exchange.awaits_seal) else { return false };
+        if self.sealer.keeps_a_contact_waiting() {
+            return true;
+        }
+        let sent = exchange.feeding.as_ref().map(|feeding| feeding.sent.clone());
+        let overtakers =
+            sent.as_ref().map(|sent| self.sealed_writes().find_overtakers(self.links.peer(id), exchange, sent));
+        let Some(exchange) = self.exchanges.get_mut(&id) else { return false };
+        (exchange.awaits_seal, exchange.overtakers) = (false, overtakers.unwrap_or_default());
+        if let Some(sent) = sent.filter(|_| exchange.ration.is_in_force() && !self.membership.has_few_shelters()) {
+            exchange.annexes.weigh_backlog(&self.log, &sent);
+        }
+        false
     }
 
     /// Tells a peer what has reached the disk. A hub need not, unless its keeper has brought something: the keeper
@@ -695,7 +721,9 @@ impl Replica {
         self.last_segment.restart(&mut self.cx);
         self.log_grew(growth);
         // A cache that was ahead of the log can be given these updates only now.
+        self.go_on_replaying(true);
         self.retry_parked(true);
+        self.go_on_replaying(true);
         self.log.pass_over_last(&mut self.cx);
         self.refresh_members(true);
         self.refuse_carry();
