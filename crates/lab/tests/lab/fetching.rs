@@ -19,7 +19,7 @@ fn fetched_sighting(edits: usize) -> Result<Reply, Refusal> {
 
 #[test]
 fn a_sighting_is_shown_or_refused_whatever_the_size_of_its_subject() {
-    let is_shown = [15, 25, 27, 29, 31, 35].map(|edits| match fetched_sighting(edits) {
+    let is_shown = [15, 19, 21, 23, 25, 27, 29, 31, 35].map(|edits| match fetched_sighting(edits) {
         Ok(Reply::Reading(Reading::Whole(_))) => true,
         Err(Refusal::TooLarge(_)) => false,
         other => panic!("with {edits} edits, the fetch has not ended: {other:?}"),
