@@ -8,6 +8,6 @@ Status: open, partly fixed
 
 **Fix.** [Such notes now travel unasked](../addenda.md), and answers that only complete a record go last. Every text of that run now leaves its camp and reaches three shelters.
 
-**What is left.** The passes at the borders stay full for the run's 336 hours, and `WholeAtThree` still breaks for a sixth to a quarter of the records. The same scenario passes when it lasts 672 hours. [A later entry](../addenda-first-copies.md) has the figures, and counts the bytes.
+**What is left.** The passes at the borders stay full for the run's 336 hours, and `WholeAtThree` still breaks for a sixth to a quarter of the records. The same scenario passes when it lasts 672 hours. [A later entry](../addenda-first-copies.md) has the figures, and counts the bytes. [Short forms](../short-forms.md) have since made a note a quarter smaller, and the worst border still has no room for them all.
 
 **Test.** The stories `notes-from-afar-keep-texts-in-their-camp` and `note-from-afar-comes-unasked`, and `bodies/addenda_tests.rs`.

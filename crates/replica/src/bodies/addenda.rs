@@ -250,13 +250,12 @@ impl Addenda {
 
     /// Those for the districts to which a peer is a `hop`. Several vehicles may share the few passes at a border, so a
     /// second copy for a carrier that is no nearer than the first waits until every other addendum has had its first.
-    /// A first copy gains rank with age, as a bundle does, so that old bundles' spare copies cannot keep it waiting for good.
     pub fn offers(&self, now: Millis, mut hop: impl FnMut(DistrictId) -> Option<Hop>) -> impl Iterator<Item = Offer> {
         let mut routes = BTreeMap::new();
         self.kept.iter().filter_map(move |(&address, kept)| {
             let age = LIFE.saturating_sub(in_units(kept.expires - now));
             let hop = (*routes.entry(address.to).or_insert_with(|| hop(address.to)))?;
-            let urgency = if hop.outdoes(kept.passed_to) { Urgency::Departure } else { Urgency::Spread };
+            let urgency = if hop.outdoes(kept.passed_to) { Urgency::Delivery } else { Urgency::Spread };
             (kept.bytes > 0 && age < LIFE)
                 .then(|| Offer { age, ..Offer::new(urgency, Load::Addendum(address), kept.bytes) })
         })

@@ -7,7 +7,6 @@ use serde_json::json;
 use super::addenda::{Address, Hop};
 use super::push::parts;
 use crate::Millis;
-use crate::custody::holdings::{BodyRange, Lane};
 use crate::link::fault::Fault;
 use crate::link::message::{Load, Offer, Urgency};
 use crate::storage::rows::Rows;
@@ -92,16 +91,6 @@ fn a_second_copy_for_a_carrier_that_is_no_nearer_waits_for_every_first_copy() {
     let [first, ..] = ranks(trunk);
     trunk.addenda.note_peer_has(Default::default(), load, |_| Some(hops[0]));
     assert_eq!(ranks(trunk).map(|rank| rank > first), [true, false, false, false]);
-}
-
-#[test]
-fn a_first_copy_that_has_waited_for_days_outranks_the_second_copy_of_a_bundle_as_old() {
-    let (mut bed, _) = noted();
-    bed.skip(Millis::hours(100));
-    let [note] = carried(&bed, TRUNK)[..] else { panic!("not one addendum") };
-    let Load::Addendum(Address { span, .. }) = note.load else { unreachable!() };
-    let bundle = Load::Bundle(BodyRange { lane: Lane::Creates, span });
-    assert!(note.rank() < Offer { age: 100, ..Offer::new(Urgency::Race, bundle, 9000) }.rank());
 }
 
 #[test]

@@ -16,7 +16,6 @@ mod fetch_ledger;
 mod fetch_requests;
 #[cfg(test)]
 mod fetch_tests;
-pub(crate) mod first_copies;
 mod gaps;
 mod offer_queue;
 pub(crate) mod parts;

@@ -484,7 +484,6 @@ impl Replica {
             self.body_store.bundles.entry(body_range).and_modify(|manifest| manifest.is_lasting = true);
         }
         offers.sort_by_key(|offer| (offer.rank(), Reverse(offer.age)));
-        super::first_copies::put_ahead(&mut offers, |offer| offer, std::iter::empty());
         offers
     }
 

@@ -351,7 +351,8 @@ pub(crate) struct Prefix {
 /// A light bundle of edits that is this old goes ahead of the backlog of other bundles.
 const EDITS_OVERDUE_HOURS: u8 = 36;
 
-/// The fixed rank of an addendum's first copy as release 0.3.0 offers it. Both ends of a link must rank alike.
+/// An addendum's first copy is all that is making its texts' records whole. It goes after pressing pushes and any bundle's
+/// first hand-over, but ahead of the spare copies of a young bundle.
 const ADDENDUM_STEP: u32 = 11;
 
 /// Among bundles that lack custody, those up to this size go first, since one large one can take a short pass whole.

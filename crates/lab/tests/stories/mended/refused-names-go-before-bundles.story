@@ -21,7 +21,7 @@ create h5 ana sighting name=Ana_Ruiz text=~10000
 create h6 mei sighting name=Mei_Lin text=~10000
 create h7 omar sighting name=Omar_Haddad text=~10000
 wait 10m
-meet t0 hill 30s 300KB
+meet t0 hill 30s 200KB
 wait 2m
 pass t0 a
 expect s0 finds Ana Ruiz
