@@ -5,8 +5,9 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
-use floodline_context::version::Stream;
+use floodline_context::version::{Position, Stream};
 use floodline_record::DeviceId;
 
 use crate::holdings::{BodyRange, Holdings, Lane};
@@ -64,6 +65,23 @@ impl Table {
         }
         holders
     }
+
+    /// The last position up to which each device that `counts` stays a holder, or stays none, from position `n` on.
+    fn alike_until(&self, n: u32, counts: impl Fn(DeviceId) -> bool) -> u32 {
+        let (from, words) = (self.starts.partition_point(|&start| start <= n), self.devices.len().div_ceil(WORD_BITS));
+        for piece in from..self.starts.len() {
+            for (word, devices) in self.devices.chunks(WORD_BITS).enumerate() {
+                let mut changed = self.bits[(piece - 1) * words + word] ^ self.bits[piece * words + word];
+                while changed != 0 {
+                    if counts(devices[changed.trailing_zeros() as usize]) {
+                        return self.starts[piece] - 1;
+                    }
+                    changed &= changed - 1;
+                }
+            }
+        }
+        u32::MAX
+    }
 }
 
 /// Each device's receipt for all that it holds.
@@ -90,13 +108,25 @@ impl Pledgers {
 
     /// The devices that hold the whole range, in order.
     pub fn of(&self, BodyRange { lane, span }: BodyRange) -> Vec<DeviceId> {
-        let mut tables = self.tables.borrow_mut();
-        if let Some(table) = tables.get(&(span.stream, lane)) {
-            return table.holders(span.first, span.last);
+        self.with_table(span.stream, lane, |table| table.holders(span.first, span.last)).unwrap_or_default()
+    }
+
+    /// Of the devices that `count`, those that hold a position, and the last position up to which it is the same ones.
+    pub fn at(&self, lane: Lane, position: Position, counts: impl Fn(DeviceId) -> bool) -> (Vec<DeviceId>, u32) {
+        let found = self.with_table(position.stream, lane, |table| {
+            let mut holders = table.holders(position.n, position.n);
+            holders.retain(|&device| counts(device));
+            (holders, table.alike_until(position.n, &counts))
+        });
+        found.unwrap_or((Vec::new(), u32::MAX))
+    }
+
+    fn with_table<T>(&self, stream: Stream, lane: Lane, read: impl FnOnce(&Table) -> T) -> Option<T> {
+        match self.tables.borrow_mut().entry((stream, lane)) {
+            Entry::Occupied(table) => Some(read(table.get())),
+            // A peer can ask about any stream, so one that nobody holds takes no memory.
+            Entry::Vacant(slot) => Some(read(slot.insert(Table::of(&self.receipts, stream, lane)?))),
         }
-        // A peer can ask about any stream, so one that nobody holds takes no memory.
-        let Some(table) = Table::of(&self.receipts, span.stream, lane) else { return Vec::new() };
-        tables.entry((span.stream, lane)).or_insert(table).holders(span.first, span.last)
     }
 }
 
@@ -130,6 +160,13 @@ mod tests {
             for asked in [(); 8].map(|()| draw(&mut rng)) {
                 let covering = pledgers.receipts().iter().filter(|(_, holdings)| holdings.covers(asked));
                 assert_eq!(pledgers.of(asked), Vec::from_iter(covering.map(|(&device, _)| device)));
+
+                let (position, counts) = (asked.span.end(), |device: DeviceId| device.0 % 3 != 0);
+                let one = BodyRange { span: position.into(), ..asked };
+                let counted = || pledgers.receipts().iter().filter(|&(&device, _)| counts(device));
+                let holders = counted().filter(|(_, holdings)| holdings.covers(one)).map(|(&device, _)| device);
+                let until = counted().map(|(_, holdings)| holdings.alike_until(one)).min().unwrap_or(u32::MAX);
+                assert_eq!(pledgers.at(asked.lane, position, counts), (holders.collect(), until));
             }
         }
     }

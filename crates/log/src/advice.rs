@@ -3,12 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_context::rows::{decode, number_in};
 use floodline_context::version::Position;
-use floodline_disk::{Disk, Table};
+use floodline_disk::Disk;
 use floodline_record::{Record, RecordId, Residue, Update, UpdateId};
 
-use super::{ItemRow, Log, Offset};
+use super::{Log, Offset};
 
 /// The records that could only guess at one of these updates, since a log that has forgotten its original's writer could
 /// not advise on it. `copy` gives a record as it is before them all.
@@ -113,23 +112,12 @@ impl Log {
     }
 
     /// Visits each of these updates where the log first had it, if that summary is still on the disk.
-    pub fn visit_originals(
-        &self,
-        disk: &dyn Disk,
-        mut ids: BTreeSet<UpdateId>,
-        mut visit: impl FnMut(Position, &Update),
-    ) {
+    pub fn visit_originals(&self, disk: &dyn Disk, ids: BTreeSet<UpdateId>, mut visit: impl FnMut(Position, &Update)) {
         let mut found: BTreeMap<Offset, BTreeSet<UpdateId>> = BTreeMap::new();
-        if !ids.is_empty() {
-            // A writer's updates enter a log in order, so the first item that reaches one has it.
-            disk.scan(Table::Items, &[], &mut |key, row| {
-                for last in decode::<ItemRow>(row).iter().flat_map(|item_row| item_row.heads.lasts()) {
-                    for id in ids.extract_if(UpdateId { seq: 0, ..last }..=last, |_| true) {
-                        found.entry(number_in(key)).or_default().insert(id);
-                    }
-                }
-                !ids.is_empty()
-            });
+        for id in ids {
+            if let Some(offset) = self.first_item_reaching(disk, id) {
+                found.entry(offset).or_default().insert(id);
+            }
         }
         for (offset, ids) in found {
             let Some(segment) = self.contents(disk, offset) else { continue };

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_context::rows::{Rows, decode, number_in};
+use floodline_context::rows::{Rows, number_in};
 use floodline_context::trailing::Trailing;
 use floodline_context::version::{Position, Span, VersionVector};
 use floodline_disk::{Disk, Table};
@@ -200,12 +200,7 @@ impl Log {
         if self.floor.writers.heads.has(id) {
             return self.floor.vector.iter().map(|(stream, last)| Span { stream, first: 1, last }).collect();
         }
-        let mut found = None;
-        disk.scan(Table::Items, &[], &mut |_, row| {
-            found = decode::<ItemRow>(row).filter(|it| it.heads.has(id)).map(|it| it.item.span);
-            found.is_none()
-        });
-        Vec::from_iter(found)
+        Vec::from_iter(self.first_item_reaching(disk, id).map(|offset| self.items[&offset].span))
     }
 
     /// An empty log in place of `old`, whose segments keep their rows.
@@ -271,7 +266,7 @@ impl Log {
 
 #[cfg(test)]
 mod tests {
-    use floodline_context::rows::encode;
+    use floodline_context::rows::{decode, encode};
     use floodline_context::version::Stream;
     use floodline_disk::MemoryDisk;
     use floodline_record::{DeviceId, Writer};

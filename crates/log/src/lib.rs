@@ -5,6 +5,7 @@
 mod abridged;
 mod advice;
 mod annex;
+mod by_writer;
 mod checkpoints;
 mod cores;
 mod cuts;
@@ -49,6 +50,7 @@ use serde::{Deserialize, Serialize};
 pub use self::abridged::Omitted;
 pub use self::advice::needing_advice;
 pub use self::annex::annex_of;
+use self::by_writer::ByWriter;
 pub use self::checkpoints::Checkpoints;
 use self::cores::Vouchers;
 pub use self::cores::{Voucher, endorser_of, may_vouch, without_digest};
@@ -215,6 +217,7 @@ pub struct Log {
     /// The segment opened last, since its bundles tend to come together.
     opened: RefCell<Option<(Offset, Arc<Segment>)>>,
     outlines: RefCell<Outlines>,
+    by_writer: RefCell<Option<ByWriter>>,
     /// For the segments that have been looked through for some record's updates.
     touched: RefCell<BTreeMap<Offset, Touched>>,
 }
@@ -242,6 +245,9 @@ impl Log {
     }
 
     fn remember(&mut self, offset: Offset, item_row: ItemRow) {
+        if let Some(index) = self.by_writer.get_mut() {
+            index.add(offset, &item_row);
+        }
         if let Some(cut) = item_row.cut() {
             let is_followed = |stream| self.vector.get(stream) > 0 || self.needed_through_cuts.contains(&stream);
             self.cuts.add(item_row.item.span, &item_row.item.needs, cut, is_followed);
@@ -283,6 +289,10 @@ impl Log {
         }
         self.unsealed.remove(&offset);
         self.touched.get_mut().remove(&offset);
+        self.by_writer.get_mut().take_if(|index| {
+            index.stale += 1;
+            index.stale > self.items.len()
+        });
     }
 
     pub fn vector(&self) -> &VersionVector {
@@ -527,6 +537,9 @@ impl Log {
         disk.put(Table::Segments, &offsets[0].to_be_bytes(), bytes);
         self.outline(disk, offsets[0], entries.iter().map(|entry| &entry.write.update));
         disk.save(Table::Items, &offsets[0].to_be_bytes(), &item_row);
+        if let Some(index) = self.by_writer.get_mut() {
+            index.seal(offsets, &item_row);
+        }
         self.by_end.insert(Position { stream: item_row.item.span.stream, n: item_row.item.span.last }, offsets[0]);
         self.items.insert(offsets[0], item_row.item);
         self.version += 1;

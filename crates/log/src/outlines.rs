@@ -10,7 +10,7 @@ use floodline_context::version::{Position, Span};
 use floodline_disk::Disk;
 use floodline_record::{Digest, Update, UpdateId};
 
-use super::{Log, Offset};
+use super::{Item, Log, Offset, Overlap};
 use crate::Lane;
 
 /// One stub is kept for this many bytes of disk, which is 400 KB of memory on a handheld. Older segments' bodies take
@@ -66,6 +66,19 @@ impl<T> Shelf<T> {
     }
 }
 
+impl Shelf<(u32, Stub)> {
+    fn keep_bodies(&mut self, offset: Offset, stubs: &[Stub], capacity: u64) {
+        if !self.lists.contains_key(&offset) {
+            let bodies = (0..).zip(stubs.iter().copied()).filter(|(_, stub)| stub.body.is_some());
+            self.keep(offset, bodies.collect(), most_stubs(capacity) / 2, |_, _| {});
+        }
+    }
+}
+
+fn most_stubs(capacity: u64) -> u64 {
+    (capacity / DISK_BYTES_A_STUB).min(MAX_STUBS)
+}
+
 #[derive(Default)]
 pub(super) struct Outlines {
     whole: Shelf<Stub>,
@@ -80,35 +93,67 @@ pub(super) struct Outlines {
 impl Outlines {
     /// Older outlines make way for this one, if a device with a disk of that `capacity` has no room for them all.
     pub fn keep(&mut self, offset: Offset, stubs: Box<[Stub]>, capacity: u64) {
-        let most = (capacity / DISK_BYTES_A_STUB).min(MAX_STUBS);
-        self.whole.keep(offset, stubs, most, |older, stubs| {
-            let bodies = (0..).zip(stubs.iter().copied()).filter(|(_, stub)| stub.body.is_some());
-            self.bodies.keep(older, bodies.collect(), most / 2, |_, _| {});
-        });
+        let most = most_stubs(capacity);
+        self.whole.keep(offset, stubs, most, |older, stubs| self.bodies.keep_bodies(older, stubs, capacity));
     }
 }
 
 impl Log {
     /// As [`Self::visit`], for when only stubs are needed. It may not read the disk, and so may not notice damage.
     pub fn visit_stubs(&self, disk: &dyn Disk, span: Span, mut visit: impl FnMut(u32, Stub)) -> bool {
-        let (mut outlines, mut next) = (self.outlines.borrow_mut(), span.first);
+        let mut next = span.first;
         while next <= span.last {
             let Some((offset, held)) = self.overlapping(Span { first: next, last: next, ..span }).next() else {
                 return false;
             };
-            let open = || Some(self.contents(disk, offset)?.entries().map(|(_, update)| update.into()).collect());
-            let opened: Option<Box<[Stub]>> = if outlines.whole.lists.contains_key(&offset) { None } else { open() };
-            let Some(stubs) = opened.as_ref().or(outlines.whole.lists.get(&offset)) else { return false };
-            for (n, &stub) in (next..=span.last).zip(stubs.iter().skip((next - held.first) as usize)) {
-                visit(n, stub);
-            }
-            // A loose entry's offset passes to the segment that it is sealed into.
-            if let Some(stubs) = opened.filter(|_| self.items[&offset].sealed) {
-                outlines.keep(offset, stubs, disk.capacity());
+            let visit_part = |stubs: &[Stub]| {
+                let part = (next..=span.last).zip(stubs.iter().skip((next - held.first) as usize));
+                part.for_each(|(n, &stub)| visit(n, stub));
+            };
+            if self.with_outline(disk, offset, visit_part).is_none() {
+                return false;
             }
             next = held.last + 1;
         }
         true
+    }
+
+    /// Nothing if the item cannot be read.
+    fn with_outline<T>(&self, disk: &dyn Disk, offset: Offset, read: impl FnOnce(&[Stub]) -> T) -> Option<T> {
+        let mut outlines = self.outlines.borrow_mut();
+        if let Some(stubs) = outlines.whole.lists.get(&offset) {
+            return Some(read(stubs));
+        }
+        let stubs = Box::from_iter(self.contents(disk, offset)?.entries().map(|(_, update)| Stub::from(update)));
+        let (found, item) = (read(&stubs), &self.items[&offset]);
+        // A loose entry's offset passes to the segment that it is sealed into, and a core's to its segment.
+        if item.sealed && !item.is_core() {
+            outlines.keep(offset, stubs, disk.capacity());
+        }
+        Some(found)
+    }
+
+    /// Visits an item's updates, each with its position in its camp's stream.
+    pub(super) fn visit_item(&self, disk: &dyn Disk, offset: Offset, mut visit: impl FnMut(Position, Stub)) {
+        let Item { span: Span { stream, first, .. }, vouchers, .. } = self.items[&offset];
+        if vouchers.is_none() && Overlap::at(disk, offset).cut.is_empty() {
+            let visit_all =
+                |stubs: &[Stub]| (first..).zip(stubs).for_each(|(n, &it)| visit(Position { stream, n }, it));
+            self.with_outline(disk, offset, visit_all);
+        } else if let Some(segment) = self.contents(disk, offset) {
+            segment.camp_positions().zip(&segment.updates).for_each(|(at, update)| visit(at, Stub::from(&**update)));
+        }
+    }
+
+    /// The digest that an update announces for its body, if its summary is still on the disk.
+    pub fn digest_of(&self, disk: &dyn Disk, id: UpdateId) -> Option<Digest> {
+        let offset = self.first_item_reaching(disk, id)?;
+        if let Some(bodies) = self.outlines.borrow().bodies.lists.get(&offset) {
+            return bodies.iter().find(|(_, stub)| stub.id == id)?.1.body;
+        }
+        let digest = self.with_outline(disk, offset, |stubs| stubs.iter().find(|stub| stub.id == id)?.body);
+        self.close_segment();
+        digest?
     }
 
     /// The update at a position whose summary the log retains, and how many summaries were decoded to find it.
@@ -158,6 +203,16 @@ impl Log {
         if !self.checks.is_shared() {
             self.outlines.get_mut().keep(offset, updates.map(Stub::from).collect(), disk.capacity());
         }
+    }
+
+    /// Frees most of the outlines' memory. The bodies' digests stay, since a text may be relayed days after its summary.
+    pub fn trim_outlines(&self, disk: &dyn Disk) {
+        let Outlines { whole, mut bodies, .. } = self.outlines.take();
+        if !self.checks.is_shared() {
+            whole.lists.iter().for_each(|(&offset, stubs)| bodies.keep_bodies(offset, stubs, disk.capacity()));
+            self.outlines.borrow_mut().bodies = bodies;
+        }
+        self.close_segment();
     }
 
     /// Frees the memory of the outlines and of the segment opened last. It must be done before an offset is used again.

@@ -1,13 +1,13 @@
 //! Reading back the updates that a log has gained since some vector.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use floodline_context::rows::{decode, number_in};
 use floodline_context::version::{HighWaterMarks, Position, VersionVector};
-use floodline_disk::{Disk, Table};
+use floodline_disk::Disk;
 use floodline_record::{DeviceId, RecordId, Update, UpdateId};
 
-use super::{ItemRow, Log, Offset, Overlap, Segment};
+use super::outlines::Stub;
+use super::{Log, Offset, Overlap, Segment};
 use crate::Lane;
 
 /// One step of listing a device's writes stops after about this many items or records, or after reading this many updates.
@@ -67,22 +67,6 @@ impl Touched {
     }
 }
 
-/// The first items that have a device's writes beyond `known`.
-fn items_with_writes(disk: &dyn Disk, device: DeviceId, known: &HighWaterMarks, most: usize) -> Vec<Offset> {
-    items_with(disk, |heads| !known.covers(&heads.of(device)), most)
-}
-
-/// The first items whose writers' last updates are wanted.
-fn items_with(disk: &dyn Disk, is_wanted: impl Fn(&HighWaterMarks) -> bool, most: usize) -> Vec<Offset> {
-    let mut offsets = Vec::new();
-    disk.scan(Table::Items, &[], &mut |key, row| {
-        let has_more = decode::<ItemRow>(row).is_some_and(|item_row| is_wanted(&item_row.heads));
-        offsets.extend(has_more.then(|| number_in(key)));
-        offsets.len() < most
-    });
-    offsets
-}
-
 impl Log {
     /// The updates that the log has and `cut` does not, once each and in causal order. Stand-ins have advice.
     /// `cut` must include the floor. Nothing, if one of them may also be below the floor.
@@ -138,7 +122,7 @@ impl Log {
         known: &HighWaterMarks,
     ) -> (BTreeSet<RecordId>, HighWaterMarks) {
         let (mut records, mut through, mut read) = (BTreeSet::new(), HighWaterMarks::default(), 0);
-        for offset in items_with_writes(disk, device, known, MAX_LISTED_ITEMS) {
+        for offset in self.items_with_writes(disk, device, known).into_iter().take(MAX_LISTED_ITEMS) {
             let Some(segment) = self.contents(disk, offset) else { break };
             for update in segment.updates.iter().filter(|it| it.id.writer.device == device && !known.has(it.id)) {
                 records.insert(update.record());
@@ -176,7 +160,7 @@ impl Log {
         known: &HighWaterMarks,
         mut visit: impl FnMut(Position, &Update),
     ) {
-        for offset in items_with_writes(disk, device, known, usize::MAX) {
+        for offset in self.items_with_writes(disk, device, known) {
             let Some(segment) = self.contents(disk, offset) else { continue };
             let is_wanted = |it: &Update| it.id.writer.device == device && !known.has(it.id);
             let writes = segment.camp_positions().zip(&segment.updates).filter(|(_, update)| is_wanted(update));
@@ -185,29 +169,25 @@ impl Log {
         self.close_segment();
     }
 
-    /// Every position of those of these writes that are `wanted`, whoever made them.
-    pub fn positions_of(
-        &self,
-        disk: &dyn Disk,
-        writes: &BTreeSet<UpdateId>,
-        wanted: impl Fn(&Update) -> bool,
-    ) -> Vec<(UpdateId, Lane, Position)> {
-        let mut firsts = BTreeMap::new();
-        for id in writes.iter().filter(|&&id| self.heads().has(id)) {
-            firsts.entry(id.writer).or_insert(*id);
-        }
-        let mut positions = Vec::new();
-        let has_any = |heads: &HighWaterMarks| firsts.values().any(|&first| heads.has(first));
-        // Each segment is opened once, however many of the writers it has.
-        for offset in if firsts.is_empty() { Vec::new() } else { items_with(disk, has_any, usize::MAX) } {
-            let Some(segment) = self.contents(disk, offset) else { continue };
-            let found =
-                segment.camp_positions().zip(&segment.updates).filter(|(_, it)| writes.contains(&it.id) && wanted(it));
-            positions.extend(found.map(|(position, update)| (update.id, Lane::of(update), position)));
+    /// Every position of these writes, whoever made them.
+    pub fn positions_of(&self, disk: &dyn Disk, writes: &BTreeSet<UpdateId>) -> Vec<(UpdateId, Lane, Position)> {
+        let stubs = self.stubs_of(disk, writes.iter().copied().filter(|&id| self.heads().has(id)));
+        stubs.into_iter().map(|(position, stub)| (stub.id, stub.lane, position)).collect()
+    }
+
+    /// Every position of these writes, which must be in order, by device and then in the order of the log.
+    pub fn stubs_of(&self, disk: &dyn Disk, writes: impl IntoIterator<Item = UpdateId>) -> Vec<(Position, Stub)> {
+        let writes = Vec::from_iter(writes.into_iter().filter(|&id| self.writers.may_have(id)));
+        let mut found = Vec::new();
+        // Each segment is opened once, however many of the writes it has.
+        for offset in self.items_with_any(disk, &writes) {
+            self.visit_item(disk, offset, |position, stub| {
+                found.extend(writes.binary_search(&stub.id).is_ok().then_some((position, stub)));
+            });
         }
         self.close_segment();
-        positions.sort_by_key(|(id, ..)| id.writer.device);
-        positions
+        found.sort_by_key(|(_, stub)| stub.id.writer.device);
+        found
     }
 
     /// The updates that the log has had, and may no longer be able to read back.

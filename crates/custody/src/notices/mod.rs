@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::anchor::Anchor;
 use crate::backing::{Backing, Backings, can_back};
-use crate::holdings::{BodyRange, Holdings};
+use crate::holdings::{BodyRange, Holdings, Lane};
 use crate::notices::attestation::Attestation;
 use crate::notices::audience::{AskTerms, Audience, Audiences};
 use crate::notices::extension::ExtensionTopic;
@@ -618,6 +618,11 @@ impl GossipState {
 
     pub fn holders(&self, body_range: BodyRange) -> impl Iterator<Item = DeviceId> + '_ {
         self.pledgers.of(body_range).into_iter()
+    }
+
+    /// Of the devices that `count`, those that hold a position, and the last position up to which it is the same ones.
+    pub fn holders_at(&self, lane: Lane, at: Position, counts: impl Fn(DeviceId) -> bool) -> (Vec<DeviceId>, u32) {
+        self.pledgers.at(lane, at, counts)
     }
 
     /// A device that has only been heard of in a greeting may not count yet, so nothing may be evicted on this alone.

@@ -67,7 +67,7 @@ fn is_genuine(held: BodyReader, fetch_requests: &FetchRequests, load: Load, row:
     // A relay has not asked for the body, but its log may have the summary. In a divided fleet the body has a proof.
     let mut digest = wanted;
     if digest.is_none() && !held.membership.is_divided() {
-        held.log.visit_originals(held.disk, [id].into(), |_, update| digest = update.body);
+        digest = held.log.digest_of(held.disk, id);
     }
     Ok(sent.verify(held.disk, held.log, held.membership, id, digest).is_some())
 }

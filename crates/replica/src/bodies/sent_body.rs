@@ -27,12 +27,9 @@ fn needs_proof(membership: &Membership) -> bool {
 fn find_proof(BodyReader { disk, log, membership, body_store, .. }: BodyReader, id: UpdateId) -> Option<WriterProof> {
     let checkpoints = body_store.checkpoints(disk, id);
     let proof_at = |position| log.writer_proof(disk, membership, position, &checkpoints);
-    BodyStore::place_of(disk, id).and_then(proof_at).or_else(|| {
-        let mut before = log.heads().of(id.writer.device);
-        before.lower(id.writer, id.seq.saturating_sub(1));
-        let positions = log.positions_of_writes(disk, id.writer.device, &before, |update| update.id == id);
-        positions.into_iter().find_map(|(.., position)| proof_at(position))
-    })
+    BodyStore::place_of(disk, id)
+        .and_then(proof_at)
+        .or_else(|| log.stubs_of(disk, [id]).into_iter().find_map(|(position, _)| proof_at(position)))
 }
 
 /// Whether the record gives the update a short value other than the one that its writer signed.
@@ -103,11 +100,7 @@ impl SentBody {
         let digest = match digest {
             None if !needs_proof(membership) => return Some(self.body),
             // It was fetched before the fleet was divided, so its summary goes everywhere with its digest.
-            None if self.proof.0.is_none() => {
-                let mut announced = None;
-                log.visit_originals(disk, [id].into(), |_, update| announced = update.body);
-                announced?
-            }
+            None if self.proof.0.is_none() => log.digest_of(disk, id)?,
             None | Some(Digest::OMITTED) => {
                 let signed = self.proof.0?.verify(membership).filter(|signed| signed.id == id)?;
                 let record = digest.and_then(|_| log.index().get(disk, signed.record()));

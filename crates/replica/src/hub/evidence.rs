@@ -209,7 +209,7 @@ impl Hub {
                 writes.remove(id);
             }
         }
-        log.positions_of(disk, &writes, |_| true).into_iter().map(|(id, _, position)| (position, id)).collect()
+        log.positions_of(disk, &writes).into_iter().map(|(id, _, position)| (position, id)).collect()
     }
 
     /// A writer remembers one position for a write, and its third holder may have it only at another.
@@ -346,25 +346,34 @@ impl Hub {
 impl Replica {
     /// Everything that speaks of a stream: this device's own hold, its keepers' receipts, and the gossip state.
     pub(crate) fn pledges(&self, stream: Stream) -> impl Iterator<Item = (DeviceId, &Holdings)> {
+        let notices = self.gossip.holdings().iter().map(|(&device, holdings)| (device, holdings));
+        self.pledges_with(stream, notices.filter(move |(_, held)| held.has_any_of(stream)))
+    }
+
+    /// A device that is here speaks for itself: a notice may be from before it lost its disk.
+    fn is_here(&self, device: DeviceId) -> bool {
+        device == self.me.device || self.hub.keepers.iter().any(|id| self.hub.members[id].device == device)
+    }
+
+    fn pledges_with<'a>(
+        &'a self,
+        stream: Stream,
+        notices: impl IntoIterator<Item = (DeviceId, &'a Holdings)>,
+    ) -> impl Iterator<Item = (DeviceId, &'a Holdings)> {
         let receipts = self.hub.ledger.receipts.get(&stream).into_iter().flatten();
-        // A device that is here speaks for itself: a notice may be from before it lost its disk.
-        let is_here = move |device| {
-            device == self.me.device || self.hub.keepers.iter().any(|id| self.hub.members[id].device == device)
-        };
-        let notices =
-            self.gossip.holdings().iter().filter(move |&(&device, held)| held.has_any_of(stream) && !is_here(device));
         let here = receipts
             .map(|(&device, receipt)| (device, &receipt.holdings))
             .chain([(self.me.device, self.body_store.held())]);
-        let afar = self.hub.far_receipts.of(stream).filter(move |receipt| !is_here(receipt.holder));
-        here.chain(notices.map(|(&device, holdings)| (device, holdings)))
+        let afar = self.hub.far_receipts.of(stream).filter(move |receipt| !self.is_here(receipt.holder));
+        here.chain(notices.into_iter().filter(|&(device, _)| !self.is_here(device)))
             .chain(afar.map(|receipt| (receipt.holder, &receipt.holdings)))
     }
 
     /// Who holds a position, and the last position up to which it is the same devices.
     pub(crate) fn holders_at(&self, lane: Lane, position: Position) -> (Holders<'_>, u32) {
-        let (body_range, mut until, mut devices) = (BodyRange { lane, span: position.into() }, u32::MAX, Vec::new());
-        for (device, holdings) in self.pledges(position.stream) {
+        let body_range = BodyRange { lane, span: position.into() };
+        let (mut devices, mut until) = self.gossip.holders_at(lane, position, |device| !self.is_here(device));
+        for (device, holdings) in self.pledges_with(position.stream, []) {
             until = until.min(holdings.alike_until(body_range));
             devices.extend(holdings.covers(body_range).then_some(device));
         }

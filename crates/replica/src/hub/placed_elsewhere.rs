@@ -112,7 +112,7 @@ impl Waiting {
         if !ended.is_empty() {
             cx.timers.set(Timer::Review, cx.now);
         }
-        let positions = log.positions_of(&*cx.disk, &ended, |_| true).into_iter();
+        let positions = log.positions_of(&*cx.disk, &ended).into_iter();
         let segments = BTreeSet::from_iter(positions.flat_map(|(.., position)| log.segments_in(position.into())));
         segments.into_iter().filter_map(|(offset, _)| log.contents(&*cx.disk, offset)).collect()
     }

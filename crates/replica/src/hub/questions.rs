@@ -222,13 +222,8 @@ impl Replica {
                 }
             }
             Query::Stage { original, stand_in: id } => {
-                let mut others = HighWaterMarks::default();
-                let heads = self.log.heads().of(id.writer.device);
-                heads.lasts().filter(|last| last.writer != id.writer).for_each(|last| others.add(last));
-                others.add(UpdateId { seq: id.seq.saturating_sub(1), ..*id });
-                let positions = self.log.positions_of_writes(disk, id.writer.device, &others, |it| it.id == *id);
-                let standings =
-                    positions.into_iter().map(|(_, lane, position)| self.holders_at(lane, position).0.standing());
+                let stubs = self.log.stubs_of(disk, [*id]).into_iter();
+                let standings = stubs.map(|(position, stub)| self.holders_at(stub.lane, position).0.standing());
                 Answer::Stage { original: *original, stage: standings.max().unwrap_or_default().stage() }
             }
             Query::List(list) => {

@@ -37,10 +37,11 @@ impl Hub {
         membership: &Membership,
         positions_of: impl Fn(&BTreeSet<UpdateId>) -> Vec<(UpdateId, Lane, Position)>,
     ) -> Vec<(LinkId, UpdateId, Lane, Position)> {
+        let positions = positions_of(&self.members.values().flat_map(|member| &member.refused).copied().collect());
         let mut spread = Vec::new();
-        for (&link, member) in &mut self.members {
-            let (refused, mut found) = (member.refused.iter().copied().collect(), BTreeSet::new());
-            for (id, lane, position) in positions_of(&refused) {
+        for (&link, member) in self.members.iter_mut().filter(|_| !positions.is_empty()) {
+            let (refused, mut found) = (BTreeSet::from_iter(&member.refused), BTreeSet::new());
+            for &(id, lane, position) in positions.iter().filter(|(id, ..)| refused.contains(id)) {
                 let holders = gossip.holders_of(membership, BodyRange { lane, span: position.into() });
                 let may_be_custodied = holders.count() >= COPIES - 1 && holders.has_shelter() && !holders.is_stalled();
                 if (may_be_custodied || holders.is_spread()) && found.insert(id) {

@@ -1,6 +1,7 @@
 //! Which members keep which records. A large camp's caches hold a hundred thousand, and its hub may be a phone.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_record::{RecordId, Writer};
 
@@ -14,6 +15,8 @@ pub(super) struct Watchers {
     /// Each list is sorted.
     by_writer: BTreeMap<Writer, Vec<Watch>>,
     count: usize,
+    /// The members whose caches a simulator has found to be watched, since they last lost a watch. See `watching.rs`.
+    pub found_watched: RefCell<BTreeSet<LinkId>>,
 }
 
 fn watch(record: RecordId, link: LinkId) -> Watch {
@@ -59,6 +62,7 @@ impl Watchers {
         let Some(list) = self.by_writer.get_mut(&record.writer) else { return };
         if let Ok(at) = list.binary_search(&watch(record, link)) {
             list.remove(at);
+            self.found_watched.get_mut().remove(&link);
             self.count -= 1;
         }
         if list.is_empty() {
@@ -67,6 +71,7 @@ impl Watchers {
     }
 
     pub fn forget(&mut self, link: LinkId) {
+        self.found_watched.get_mut().remove(&link);
         self.by_writer.retain(|_, list| {
             self.count -= list.extract_if(.., |&mut (_, watcher)| watcher == halves(link)).count();
             !list.is_empty()

@@ -33,7 +33,15 @@ impl Watching<'_> {
         if !is_level || self.subscribed_to != Some((hub.device, member.subscribed_with)) {
             return None;
         }
+        // The answer stands until the cache keeps other records, or the hub drops one of this member's watches.
+        let (watchers, checked_against) = (&hub.as_hub.watchers, &self.cache.found_watched);
+        if checked_against.get() == Some(hub.device) && watchers.found_watched.borrow().contains(&link) {
+            return None;
+        }
         let is_exact = |id| matches!(self.cache.pinning(id), Some(Pinning::Exact | Pinning::Lent));
-        self.cache.with_leases().take(most).find(|&id| !hub.as_hub.watchers.contains(&(id, link)) && is_exact(id))
+        let unwatched = self.cache.with_leases().take(most).find(|&id| !watchers.contains(&(id, link)) && is_exact(id));
+        checked_against.set(unwatched.is_none().then_some(hub.device));
+        watchers.found_watched.borrow_mut().insert(link);
+        unwatched
     }
 }

@@ -75,6 +75,8 @@ pub(crate) struct Cache {
     device: DeviceId,
     pub cut: Cut,
     kept: BTreeMap<RecordId, Pinning>,
+    /// The hub that a simulator has found to watch these, since they last changed. See `hub/watching.rs`.
+    pub found_watched: Cell<Option<DeviceId>>,
     pub(super) leases: Leases,
     unfolded: BTreeMap<RecordId, Vec<Arc<Update>>>,
     /// Records whose bodies may include some that are no longer needed.
@@ -117,6 +119,7 @@ impl Cache {
             device,
             cut,
             kept: BTreeMap::new(),
+            found_watched: Cell::new(None),
             leases: Leases::open(disk),
             unfolded: BTreeMap::new(),
             unswept: BTreeSet::new(),
@@ -265,7 +268,9 @@ impl Cache {
         let row = encode(&(pinning, record));
         self.whole_trails.get_mut().clear();
         disk.put(Table::Cache, &id.to_key(), &row);
-        let was_own = self.kept.insert(id, pinning).is_some_and(|old| old != Pinning::Lent);
+        let before = self.kept.insert(id, pinning);
+        self.found_watched.get_mut().take_if(|_| before != Some(pinning));
+        let was_own = before.is_some_and(|old| old != Pinning::Lent);
         if was_own && pinning.follows() && record.origin.is_some() {
             blind_edits::forget(disk, id);
         }
@@ -300,6 +305,7 @@ impl Cache {
         self.whole_trails.get_mut().clear();
         for &id in &records {
             self.kept.remove(&id);
+            self.found_watched.take();
             disk.delete(Table::Cache, &id.to_key());
             Self::drop_bodies(disk, id);
         }

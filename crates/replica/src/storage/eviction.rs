@@ -194,7 +194,7 @@ impl Replica {
         self.set_room(self.budget().room(self.room));
         if self.is_full() {
             self.restore_own_writes();
-            let in_log = |writes: &_| self.log.positions_of(&*self.cx.disk, writes, |_| true);
+            let in_log = |writes: &_| self.log.positions_of(&*self.cx.disk, writes);
             let spread = self.hub.take_refused_and_spread(&self.gossip, &self.membership, in_log);
             spread
                 .into_iter()

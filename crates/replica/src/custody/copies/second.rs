@@ -109,7 +109,7 @@ impl Progress {
     ) -> Self {
         let (logged, lacking): (BTreeSet<_>, _) = writes.into_iter().partition(|&id| log.heads().has(id));
         let mut progress: BTreeMap<_, _> = lacking.into_iter().map(|id| (id, Reached::NoLog)).collect();
-        for (id, lane, position) in log.positions_of(disk, &logged, |_| true) {
+        for (id, lane, position) in log.positions_of(disk, &logged) {
             // A write may have been placed more than once.
             let furthest = progress.entry(id).or_insert(Reached::NoLog);
             *furthest = reached(BodyRange { lane, span: position.into() }).max(*furthest);

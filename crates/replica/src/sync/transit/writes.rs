@@ -37,8 +37,8 @@ impl Whereabouts {
 
 /// Those of these writes that the log holds whole, because they have no body.
 pub(crate) fn bodiless_in_log(disk: &dyn Disk, log: &Log, writes: &[UpdateId]) -> BTreeSet<UpdateId> {
-    let found = log.positions_of(disk, &writes.iter().copied().collect(), |update| update.body.is_none());
-    found.into_iter().filter(|&(.., position)| log.retains(position.into())).map(|(id, ..)| id).collect()
+    let found = log.stubs_of(disk, BTreeSet::from_iter(writes.iter().copied().filter(|&id| log.heads().has(id))));
+    found.into_iter().filter(|&(at, stub)| stub.body.is_none() && log.retains(at.into())).map(|(_, it)| it.id).collect()
 }
 
 impl Transit {
