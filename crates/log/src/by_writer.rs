@@ -6,6 +6,7 @@
 use std::cell::Ref;
 use std::collections::{BTreeMap, BTreeSet};
 
+use floodline_context::meter::{self, Work};
 use floodline_context::rows::{decode, number_in};
 use floodline_context::version::HighWaterMarks;
 use floodline_disk::{Disk, Table};
@@ -68,7 +69,8 @@ impl ByWriter {
     }
 
     fn of(&self, writer: Writer) -> impl Iterator<Item = (Offset, u32)> + '_ {
-        self.lasts.get(&writer).into_iter().flatten().map(|&Last { offset, seq }| (offset, seq))
+        let lasts = self.lasts.get(&writer).into_iter().flatten().inspect(|_| meter::count(Work::Item, 1));
+        lasts.map(|&Last { offset, seq }| (offset, seq))
     }
 }
 
@@ -118,5 +120,80 @@ impl Log {
             index.of(writer).filter(move |&(_, seq)| seq > known)
         });
         beyond.map(|(offset, _)| offset).filter(|offset| self.items.contains_key(offset)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_context::version::{Position, Stream};
+    use floodline_disk::MemoryDisk;
+    use floodline_record::{Digest, Kind, Target, Timestamp, Update};
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::since::tests::place;
+
+    fn writer(device: u32) -> Writer {
+        Writer { device: DeviceId(device), incarnation: 0 }
+    }
+
+    fn digest(id: UpdateId) -> Digest {
+        Digest(std::array::from_fn(|byte| (id.seq >> (8 * (byte % 4))) as u8 ^ id.writer.device.0 as u8))
+    }
+
+    fn create(id: UpdateId) -> Update {
+        let target = Target::Create { kind: Kind::Person, about: None };
+        Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: Some(digest(id)) }
+    }
+
+    #[test]
+    fn it_finds_what_reading_the_whole_log_would_as_the_log_is_sealed_and_evicted() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut log, mut disk) = (Log::default(), MemoryDisk::new(1 << 24));
+        for _ in 0..600 {
+            let (stream, writer) = (Stream(writer(rng.gen_range(1..3))), writer(rng.gen_range(3..7)));
+            let next = log.heads().get(writer) + 1;
+            let seq = if rng.gen_ratio(1, 5) { rng.gen_range(1..=next) } else { next };
+            let position = place(&mut log, &mut disk, stream, create(UpdateId { writer, seq }));
+            if rng.gen_ratio(1, 6) {
+                log.seal(&mut disk, position);
+            } else if rng.gen_ratio(1, 20) {
+                let sealed = log.items_from(0).take_while(|(_, item)| item.sealed).map(|(offset, _)| offset);
+                let dropped = Vec::from_iter(sealed.filter(|_| rng.gen_ratio(1, 3)));
+                log.drop_segments(&mut disk, &dropped);
+            }
+            let sought = BTreeSet::from_iter([(); 3].map(|()| UpdateId { writer, seq: rng.gen_range(1..=next) }));
+            let mut all = Vec::new();
+            for (offset, _) in log.items_from(0) {
+                let segment = log.contents(&disk, offset).unwrap();
+                all.extend(segment.camp_positions().zip(segment.updates.iter().map(|update| update.id)));
+            }
+            all.retain(|(_, id)| sought.contains(id));
+            let found = log.positions_of(&disk, &sought).into_iter().map(|(id, _, position)| (position, id));
+            assert_eq!(Vec::<(Position, UpdateId)>::from_iter(found), all);
+        }
+    }
+
+    #[test]
+    fn a_thousand_digests_cost_one_reading_of_the_items_and_one_decoding_of_each_segment() {
+        let (mut log, mut disk) = (Log::default(), MemoryDisk::new(1 << 24));
+        let ids = Vec::from_iter((0..1000).map(|n| UpdateId { writer: writer(2 + n % 10), seq: 1 + n / 10 }));
+        for segment in ids.chunks(20) {
+            let positions = segment.iter().map(|&id| place(&mut log, &mut disk, Stream(writer(1)), create(id)));
+            let last = positions.last().unwrap();
+            log.seal(&mut disk, last);
+        }
+        let log = Log::open(&disk);
+        let in_disorder = || (0..1000).map(|n| ids[n * 37 % 1000]);
+        let look_up = || in_disorder().for_each(|id| assert_eq!(log.digest_of(&disk, id), Some(digest(id))));
+        let ((), first) = meter::counting(look_up);
+        assert_eq!([first[Work::RowScanned], first[Work::Decoding]], [50, 1000]);
+
+        log.trim_outlines(&disk);
+        let ((), again) = meter::counting(look_up);
+        assert_eq!([again[Work::RowScanned], again[Work::RowRead], again[Work::Decoding]], [0; 3]);
+
+        let (positions, one) = meter::counting(|| log.positions_of(&disk, &[ids[0]].into()));
+        assert_eq!((positions.len(), one[Work::RowScanned], one[Work::Decoding]), (1, 0, 20));
     }
 }

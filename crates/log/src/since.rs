@@ -280,7 +280,7 @@ impl Log {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use floodline_context::version::{Position, Stream};
     use floodline_disk::MemoryDisk;
     use floodline_record::{Kind, Target, Timestamp, UpdateId, Writer};
@@ -300,8 +300,11 @@ mod tests {
     }
 
     fn add(log: &mut Log, disk: &mut dyn Disk, stream: Stream, id: UpdateId, target: Target) -> Position {
+        place(log, disk, stream, Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: None })
+    }
+
+    pub fn place(log: &mut Log, disk: &mut dyn Disk, stream: Stream, update: Update) -> Position {
         let (position, secret) = (Position { stream, n: log.vector().get(stream) + 1 }, [0; 32].into());
-        let update = Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: None };
         let (needs, witnesses, seen, after) = Default::default();
         let handed = Handed {
             write: Write::sign(&secret, PreviousHash::default(), update, None),
