@@ -1,10 +1,11 @@
 //! The hold: the bodies that this device has pledged to keep.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_context::Millis;
 use floodline_context::fault::Fault;
+use floodline_context::meter::{self, Work};
 use floodline_context::rows::{Rows, decode, encode};
 use floodline_context::version::{Position, Span, Stream};
 use floodline_disk::{Disk, Table};
@@ -18,6 +19,8 @@ use super::unpacked::Unpacked;
 use crate::arrivals::Arrivals;
 use crate::holdings::{BodyRange, Holdings, Lane};
 use crate::release::{Grounds, Release, permit};
+use crate::unjudged::Unjudged;
+use crate::volume::Volume;
 
 const SETBACKS: &[u8] = b"setbacks";
 /// A camp is normally passed several times in this, so a bundle waits no longer for a particular carrier.
@@ -129,6 +132,10 @@ pub struct BodyStore {
     revision: Revision,
     /// The bundle of each of the latest revisions.
     changes: VecDeque<BodyRange>,
+    /// Nothing until the first eviction, and so always on a shelter.
+    unjudged: RefCell<Option<Unjudged>>,
+    /// The bundles by the week in which they came, unless some have gone since that was last needed.
+    by_volume: OnceCell<BTreeMap<Volume, Holdings>>,
 }
 
 impl BodyStore {
@@ -148,6 +155,29 @@ impl BodyStore {
 
     pub fn held(&self) -> &Holdings {
         &self.held
+    }
+
+    /// The bundles, by the week in which they came.
+    pub fn by_volume(&self) -> &BTreeMap<Volume, Holdings> {
+        self.by_volume.get_or_init(|| {
+            meter::count(Work::Item, self.bundles.len());
+            let mut volumes = BTreeMap::<_, Vec<_>>::new();
+            for (&body_range, manifest) in &self.bundles {
+                volumes.entry(Volume::at(manifest.arrived)).or_default().push(body_range);
+            }
+            volumes.into_iter().map(|(volume, held)| (volume, Holdings::from_iter(held))).collect()
+        })
+    }
+
+    /// Shows eviction each bundle that may have enough holders, with its size. If `may_have_enough` says that one has too
+    /// few, it is not shown again until a receipt speaks of it, or the membership changes.
+    pub fn judge(&self, membership: &Membership, mut may_have_enough: impl FnMut(BodyRange, u32) -> bool) {
+        let (mut unjudged, membership) = (self.unjudged.borrow_mut(), membership.revision + membership.admitted());
+        unjudged.take_if(|it| it.membership != membership);
+        let unjudged = unjudged.get_or_insert_with(|| Unjudged::all_of(&self.bundles, membership));
+        unjudged.catch_up(&self.bundles);
+        meter::count(Work::Item, unjudged.bundles.len());
+        unjudged.bundles.retain(|&body_range, &mut bytes| may_have_enough(body_range, bytes));
     }
 
     pub fn revision(&self) -> Revision {
@@ -171,12 +201,17 @@ impl BodyStore {
     /// Something has happened that may bear on every bundle.
     pub fn note_all_changed(&mut self) {
         self.changes.clear();
+        self.unjudged.take();
         self.revision.0 += 1;
     }
 
     /// Another device's receipt has replaced an earlier one.
     pub fn note_receipt(&mut self, before: &Holdings, after: &Holdings) {
-        for BodyRange { lane, span } in after.beyond(before).chain(before.beyond(after)) {
+        let gained = Vec::from_iter(after.beyond(before));
+        if let Some(unjudged) = self.unjudged.get_mut() {
+            gained.iter().for_each(|&body_range| unjudged.note_holder(body_range));
+        }
+        for BodyRange { lane, span } in gained.into_iter().chain(before.beyond(after)) {
             let earlier =
                 self.bundles.range(..=BodyRange { lane, span: Span { first: span.last, last: u32::MAX, ..span } });
             // This can miss a bundle that has a shorter one within it, which then waits for the next queue.
@@ -309,7 +344,14 @@ impl BodyStore {
         };
         disk.put(Table::Bundles, &encode(&body_range), bytes);
         disk.save(Table::Manifest, &encode(&body_range), &manifest);
-        self.bundles.insert(body_range, manifest);
+        if let Some(unjudged) = self.unjudged.get_mut() {
+            unjudged.bundles.insert(body_range, manifest.bytes);
+        }
+        if self.bundles.insert(body_range, manifest).is_some() {
+            self.by_volume.take();
+        } else if let Some(volumes) = self.by_volume.get_mut() {
+            volumes.entry(Volume::at(now)).or_default().insert(body_range);
+        }
         self.note_change(body_range);
         self.held.insert(body_range);
         self.grown.insert(body_range.span.stream);
@@ -332,6 +374,10 @@ impl BodyStore {
         disk.delete(Table::Bundles, &encode(&body_range));
         disk.delete(Table::Manifest, &encode(&body_range));
         self.note_change(body_range);
+        self.by_volume.take();
+        if let Some(unjudged) = self.unjudged.get_mut() {
+            unjudged.bundles.remove(&body_range);
+        }
         self.bundles.remove(&body_range)
     }
 

@@ -16,6 +16,7 @@ pub mod notices;
 mod pledgers;
 pub mod release;
 pub mod sheltered;
+mod unjudged;
 mod unpacked;
 pub mod volume;
 

@@ -17,7 +17,7 @@ use hashbrown::HashMap;
 use crate::COPIES;
 use crate::body_store::BodyStore;
 use crate::holdings::BodyRange;
-use crate::notices::GossipState;
+use crate::notices::{GossipState, NoticeKey, Topic};
 use crate::release::{Grounds, Release, permit};
 
 /// It is empty until `find` has worked it out.
@@ -29,6 +29,8 @@ struct Positions {
     had: VersionVector,
     /// They certainly had these as segments, since the fleet was not divided then. Nothing if it still is not.
     undivided: Option<VersionVector>,
+    /// The versions of the log and of the membership that they were found from.
+    found_from: (u64, u64),
 }
 
 /// For each stream, the three sites that have got furthest in it, the furthest first. Any other site's past through that
@@ -39,6 +41,9 @@ struct Furthest(HashMap<Writer, Vec<(u32, Site)>, FixedState>);
 impl Furthest {
     fn raise(&mut self, stream: Stream, n: u32, sites: impl IntoIterator<Item = Site>) {
         let leaders = self.0.entry(stream.0).or_default();
+        if leaders.get(COPIES - 1).is_some_and(|last| last.0 >= n) {
+            return;
+        }
         for site in sites {
             let at = leaders.iter().position(|leader| leader.1 == site).unwrap_or(COPIES - 1);
             match leaders.get_mut(at) {
@@ -53,8 +58,11 @@ impl Furthest {
     /// The sites that have any of a span have what it `needs`. Call it for the log's items, the latest first.
     fn add_past(&mut self, span: Span, needs: &VersionVector) {
         let within = self.0.get(&span.stream.0).into_iter().flatten().filter(|leader| leader.0 >= span.first);
-        let sites = Vec::from_iter(within.map(|leader| leader.1));
-        needs.iter().for_each(|(stream, n)| self.raise(stream, n, sites.iter().copied()));
+        let mut sites = [None; COPIES];
+        sites.iter_mut().zip(within).for_each(|(site, leader)| *site = Some(leader.1));
+        if sites[0].is_some() {
+            needs.iter().for_each(|(stream, n)| self.raise(stream, n, sites.into_iter().flatten()));
+        }
     }
 
     fn reached_by_enough(&self, stream: Stream) -> u32 {
@@ -75,10 +83,22 @@ fn at_three_sites(gossip: &GossipState, membership: &Membership, log: &Log) -> V
     log.vector().iter().map(|(stream, _)| (stream, pledged.reached_by_enough(stream))).collect()
 }
 
+fn versions(log: &Log, membership: &Membership) -> (u64, u64) {
+    (log.version(), membership.revision + membership.admitted())
+}
+
 impl Sheltered {
     /// A notice has come that may change the answer.
     pub fn forget(&mut self) {
         self.0 = None;
+    }
+
+    /// Any other notice than a shelter's receipt makes the answer out of date only if the log or the membership has changed.
+    pub fn note_notice(&mut self, (topic, author): NoticeKey, membership: &Membership, log: &Log) {
+        let is_receipt = matches!(topic, Topic::Holdings(_) | Topic::Retracted(_));
+        let is_news = topic.is_about_the_membership()
+            || (is_receipt && membership.get(author).is_none_or(|it| it.role == Role::Shelter));
+        self.0.take_if(|it| topic != Topic::Asks && (is_news || it.found_from != versions(log, membership)));
     }
 
     /// It takes a walk through the log, so it is worked out only when it is needed.
@@ -88,7 +108,7 @@ impl Sheltered {
         }
         let had = at_three_sites(gossip, membership, log);
         let undivided = membership.is_divided().then(|| log.cuts().common().clone());
-        self.0 = Some(Positions { had, undivided });
+        self.0 = Some(Positions { had, undivided, found_from: versions(log, membership) });
     }
 
     /// As far as `find` found, if no notice has come since.
@@ -100,7 +120,7 @@ impl Sheltered {
     /// A shelter may have had any of a position's past as cores, so only a receipt for the span itself will do.
     pub fn has_segment(&self, gossip: &GossipState, membership: &Membership, span: Span) -> bool {
         let is_pledged = |lane| gossip.holders_of(membership, lane).sites().len() >= COPIES;
-        self.0.as_ref().is_some_and(|Positions { had, undivided }| {
+        self.0.as_ref().is_some_and(|Positions { had, undivided, .. }| {
             had.has(span)
                 && (undivided.as_ref().is_none_or(|it| it.has(span))
                     || BodyRange::both(span).into_iter().any(is_pledged))

@@ -92,12 +92,15 @@ impl Log {
         debug_assert!(ids.is_sorted());
         let mut offsets = BTreeSet::new();
         for ids in ids.chunk_by(|one, next| one.writer == next.writer) {
-            let (index, mut unreached) = (self.by_writer(disk), ids);
+            let (index, mut unfound) = (self.by_writer(disk), ids.to_vec());
             for (offset, seq) in index.of(ids[0].writer).filter(|&(_, seq)| seq >= ids[0].seq) {
-                let reached = unreached.partition_point(|id| id.seq <= seq);
-                if (reached > 0 || index.overlapping.contains(&offset)) && self.items.contains_key(&offset) {
+                let (reached, overlaps) =
+                    (unfound.partition_point(|id| id.seq <= seq), index.overlapping.contains(&offset));
+                if (reached > 0 || overlaps) && self.items.contains_key(&offset) {
                     offsets.insert(offset);
-                    unreached = &unreached[reached..];
+                    // A segment has its first entry's offset, so a repeat in it may come before the original's item.
+                    let is_original = |id: &mut UpdateId| !overlaps && !index.repeats.contains(&(*id, offset));
+                    unfound.extract_if(..reached, is_original).for_each(drop);
                 }
             }
             let repeats = ids.iter().flat_map(|&id| index.repeats.range((id, 0)..=(id, Offset::MAX)));
@@ -125,9 +128,9 @@ impl Log {
 
 #[cfg(test)]
 mod tests {
-    use floodline_context::version::{Position, Stream};
+    use floodline_context::version::{Position, Stream, VersionVector};
     use floodline_disk::MemoryDisk;
-    use floodline_record::{Digest, Kind, Target, Timestamp, Update};
+    use floodline_record::{Action, Change, Digest, Kind, Target, Timestamp, Update};
     use rand::{Rng, SeedableRng};
 
     use super::*;
@@ -143,18 +146,26 @@ mod tests {
 
     fn create(id: UpdateId) -> Update {
         let target = Target::Create { kind: Kind::Person, about: None };
-        Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: Some(digest(id)) }
+        let changes = vec![Change { field: "text".into(), action: Action::SetLong(None), absorbed: 0 }];
+        Update { id, at: Timestamp(0), target, changes, replaces: vec![], body: Some(digest(id)) }
     }
 
     #[test]
     fn it_finds_what_reading_the_whole_log_would_as_the_log_is_sealed_and_evicted() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let (mut log, mut disk) = (Log::default(), MemoryDisk::new(1 << 24));
+        let mut known_to_hubs = BTreeMap::<Stream, HighWaterMarks>::new();
         for _ in 0..600 {
             let (stream, writer) = (Stream(writer(rng.gen_range(1..3))), writer(rng.gen_range(3..7)));
-            let next = log.heads().get(writer) + 1;
-            let seq = if rng.gen_ratio(1, 5) { rng.gen_range(1..=next) } else { next };
-            let position = place(&mut log, &mut disk, stream, create(UpdateId { writer, seq }));
+            // A hub that has not heard from the other places some of the same writes.
+            let (known, mut needs) = (known_to_hubs.entry(stream).or_default(), VersionVector::default());
+            if rng.gen_ratio(1, 10) {
+                (*known, needs) = (log.heads().clone(), log.vector().clone());
+            }
+            let next = known.get(writer) + 1;
+            let id = UpdateId { writer, seq: if rng.gen_ratio(1, 5) { rng.gen_range(1..=next) } else { next } };
+            known.add(id);
+            let position = place(&mut log, &mut disk, (stream, needs), create(id));
             if rng.gen_ratio(1, 6) {
                 log.seal(&mut disk, position);
             } else if rng.gen_ratio(1, 20) {
@@ -179,9 +190,9 @@ mod tests {
         let (mut log, mut disk) = (Log::default(), MemoryDisk::new(1 << 24));
         let ids = Vec::from_iter((0..1000).map(|n| UpdateId { writer: writer(2 + n % 10), seq: 1 + n / 10 }));
         for segment in ids.chunks(20) {
-            let positions = segment.iter().map(|&id| place(&mut log, &mut disk, Stream(writer(1)), create(id)));
-            let last = positions.last().unwrap();
-            log.seal(&mut disk, last);
+            let stream = Stream(writer(1));
+            segment.iter().for_each(|&id| _ = place(&mut log, &mut disk, (stream, Default::default()), create(id)));
+            log.seal(&mut disk, Position { stream, n: u32::MAX });
         }
         let log = Log::open(&disk);
         let in_disorder = || (0..1000).map(|n| ids[n * 37 % 1000]);

@@ -300,10 +300,16 @@ pub(super) mod tests {
     }
 
     fn add(log: &mut Log, disk: &mut dyn Disk, stream: Stream, id: UpdateId, target: Target) -> Position {
-        place(log, disk, stream, Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: None })
+        let update = Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: None };
+        place(log, disk, (stream, VersionVector::default()), update)
     }
 
-    pub fn place(log: &mut Log, disk: &mut dyn Disk, stream: Stream, update: Update) -> Position {
+    pub fn place(
+        log: &mut Log,
+        disk: &mut dyn Disk,
+        (stream, after_these): (Stream, VersionVector),
+        update: Update,
+    ) -> Position {
         let (position, secret) = (Position { stream, n: log.vector().get(stream) + 1 }, [0; 32].into());
         let (needs, witnesses, seen, after) = Default::default();
         let handed = Handed {
@@ -313,7 +319,7 @@ pub(super) mod tests {
             seen,
             after,
         };
-        let mut entry = Entry::sign(&secret, Chain::default(), position, VersionVector::default(), handed);
+        let mut entry = Entry::sign(&secret, Chain::default(), position, after_these, handed);
         entry.proof.before =
             log.entry(disk, Position { n: position.n - 1, ..position }).map_or(Chain::default(), |it| it.head());
         log.add_entry(disk, &entry, false, None).unwrap();

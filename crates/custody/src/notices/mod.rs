@@ -1,5 +1,6 @@
 //! The gossip state: each device's latest signed word on a few topics. Notices flood, and the newer replaces the older.
 
+mod asking;
 pub mod attestation;
 pub mod audience;
 pub mod extension;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 use crate::anchor::Anchor;
 use crate::backing::{Backing, Backings, can_back};
 use crate::holdings::{BodyRange, Holdings, Lane};
+use crate::notices::asking::Asking;
 use crate::notices::attestation::Attestation;
 use crate::notices::audience::{AskTerms, Audience, Audiences};
 use crate::notices::extension::ExtensionTopic;
@@ -136,6 +138,9 @@ pub struct Notice {
     /// The content of a receipt, which is too long to decode twice, and the number of bytes that follow it.
     #[serde(skip)]
     holdings: OnceLock<Option<(Holdings, usize)>>,
+    /// The content of a notice of asks, which replicas in one process share.
+    #[serde(skip)]
+    asks: OnceLock<Option<Arc<Asks>>>,
 }
 
 impl PartialEq for Notice {
@@ -153,7 +158,7 @@ pub enum Content {
     Enrolled(Vec<Certificate>),
     Ruling(Ruling, Option<Stamp>),
     Annulment(Annulment),
-    Asks(Asks),
+    Asks(Arc<Asks>),
     Holdings(Holdings),
     Anchor(Anchor),
     Found,
@@ -177,7 +182,7 @@ impl Notice {
     pub fn sign(secret: &SecretKey, pin: NoticeKey, version: u64, content: &impl Serialize) -> Self {
         let content = encode(content);
         let signature = secret.sign(NOTICE, &signed_bytes(pin, version, &content));
-        Self { pin, version, signature, content, holdings: OnceLock::new() }
+        Self { pin, version, signature, content, holdings: OnceLock::new(), asks: OnceLock::new() }
     }
 
     /// The low bits of the version choose between two maps to which two copies of the key gave one number.
@@ -185,7 +190,7 @@ impl Notice {
         let [high, low, ..] = fingerprint(&map.signature);
         let version = map.version << 16 | u64::from(u16::from_be_bytes([high, low]));
         let content = encode(&(&map.map, &map.lineage, &map.headquarters));
-        Self { pin: MAP, version, content, signature: map.signature, holdings: OnceLock::new() }
+        Self { pin: MAP, version, content, signature: map.signature, holdings: OnceLock::new(), asks: OnceLock::new() }
     }
 
     /// An earlier map that has something which a later one lacks. Its pin has a number that no device has.
@@ -235,7 +240,7 @@ impl Notice {
             Topic::Enrolled => Content::Enrolled(decode(&self.content)?),
             Topic::Ruling(Ruling::Annulled(_)) => Content::Annulment(decode(&self.content)?),
             Topic::Ruling(ruling) => Content::Ruling(ruling, self.stamp()),
-            Topic::Asks => Content::Asks(decode(&self.content)?),
+            Topic::Asks => Content::Asks(self.asks.get_or_init(|| decode(&self.content).map(Arc::new)).clone()?),
             Topic::Holdings(_) => Content::Holdings(self.holdings()?.0.clone()),
             Topic::Anchor => Content::Anchor(decode(&self.content)?),
             Topic::Found => Content::Found,
@@ -324,7 +329,7 @@ pub struct GossipState {
     backings: Backings,
     /// Volumes that this device has no use for, so that peers do not send them again.
     forgotten: Versions,
-    asks: BTreeMap<DeviceId, Asks>,
+    asks: Asking,
     /// Where each notice goes. It is empty in a fleet of one district, where all go everywhere.
     audiences: BTreeMap<NoticeKey, Audiences>,
     checks: Checks,
@@ -410,7 +415,8 @@ impl GossipState {
 
     /// The bodies that a device asks for only to complete its records.
     pub fn unhurried_asks(&self, asker: DeviceId) -> BTreeSet<UpdateId> {
-        let (terms, bodies) = (self.terms_of_asks(asker), self.asks.get(&asker).into_iter().flat_map(|it| &it.bodies));
+        let (terms, bodies) =
+            (self.terms_of_asks(asker), self.asks().get(&asker).into_iter().flat_map(|it| &it.bodies));
         bodies.enumerate().filter(|&(index, _)| terms.is_unhurried(index)).map(|(_, &id)| id).collect()
     }
 
@@ -512,7 +518,7 @@ impl GossipState {
             }
             (Content::Doubts(_) | Content::Attestations(_) | Content::BorderCalls | Content::Extension, _) => false,
             (Content::Asks(asks), _) => {
-                self.asks.insert(author, asks);
+                self.asks.replace(author, asks);
                 false
             }
             (
@@ -637,8 +643,13 @@ impl GossipState {
         })
     }
 
-    pub fn asks(&self) -> &BTreeMap<DeviceId, Asks> {
-        &self.asks
+    pub fn asks(&self) -> &BTreeMap<DeviceId, Arc<Asks>> {
+        self.asks.by_asker()
+    }
+
+    /// The devices that ask for a body, in order.
+    pub fn askers_of(&self, body: UpdateId) -> impl Iterator<Item = DeviceId> {
+        self.asks.askers_of(body)
     }
 
     pub fn content_of(&self, me: DeviceId, topic: Topic) -> Option<Content> {

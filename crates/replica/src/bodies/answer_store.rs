@@ -48,6 +48,8 @@ pub(super) struct Passage {
 #[derive(Default)]
 struct Kept {
     bytes: u32,
+    /// What [`custody_proof::append`] adds to those.
+    tail_bytes: u16,
     in_memory: Option<Vec<u8>>,
     passage: Option<Box<Passage>>,
     /// Its writer's proof has been checked against the record, in this run.
@@ -88,7 +90,9 @@ impl Answers {
         }
     }
 
-    fn insert(&mut self, load: Load, kept: Kept) {
+    fn insert(&mut self, load: Load, mut kept: Kept) {
+        let custody_proof = kept.passage.as_ref().and_then(|passage| passage.custody_proof.as_ref());
+        kept.tail_bytes = custody_proof::append(Vec::new(), custody_proof).len() as u16;
         if let Some(total) = self.total_of(&kept) {
             *total += u64::from(kept.bytes);
         }
@@ -146,7 +150,7 @@ impl Answers {
     }
 
     pub(super) fn bytes_to_send(&self, load: Load) -> Option<u32> {
-        Some(self.kept.get(&load)?.bytes + custody_proof::append(Vec::new(), self.custody_proof(load)).len() as u32)
+        self.kept.get(&load).map(|kept| kept.bytes + u32::from(kept.tail_bytes))
     }
 
     pub(super) fn custody_proof(&self, load: Load) -> Option<&CustodyProof> {
@@ -239,7 +243,7 @@ impl Answers {
             disk.put(Table::Answers, &encode(&load), row);
         }
         let (in_memory, passage) = ((!is_on_disk).then(|| row.to_vec()), replaced.and_then(|it| it.passage));
-        self.insert(load, Kept { bytes: row.len() as u32, in_memory, passage, is_proved: false.into() });
+        self.insert(load, Kept { bytes: row.len() as u32, in_memory, passage, ..Kept::default() });
     }
 
     pub(super) fn note_passage(&mut self, disk: &mut dyn Disk, load: Load, passage: Passage) {

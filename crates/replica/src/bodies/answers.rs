@@ -37,19 +37,14 @@ pub(super) fn is_worth_answering(gossip: &GossipState, membership: &Membership, 
     !membership.is_lost(asker) || is_found()
 }
 
-fn asks_for(asks: &Asks, asker: DeviceId, load: Load) -> bool {
-    match load {
-        Load::Body(id) => asks.bodies.contains(&id),
-        Load::Report(inquirer, number) => inquirer == asker && asks.inquiries.contains_key(&number),
-        Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Annex(_) | Load::Bundle(_) | Load::Pushed(_) => {
-            false
-        }
-        Load::Addendum(_) => false,
-    }
-}
-
 fn askers(gossip: &GossipState, load: Load) -> impl Iterator<Item = DeviceId> {
-    gossip.asks().iter().filter(move |&(&asker, asks)| asks_for(asks, asker, load)).map(|(&asker, _)| asker)
+    let is_open = |asker, number| gossip.asks().get(&asker).is_some_and(|asks| asks.inquiries.contains_key(&number));
+    let (of_body, inquirer) = match load {
+        Load::Body(id) => (Some(gossip.askers_of(id)), None),
+        Load::Report(asker, number) => (None, is_open(asker, number).then_some(asker)),
+        _ => (None, None),
+    };
+    of_body.into_iter().flatten().chain(inquirer)
 }
 
 pub(crate) fn is_asked_for(gossip: &GossipState, load: Load) -> bool {
@@ -299,10 +294,12 @@ impl Replica {
         self.fetch_requests.shared.retain(|load| self.answers.has(*load));
         let mut loads = Vec::new();
         for (&asker, asks) in self.gossip.asks().iter().filter(|&(&asker, _)| asker != self.me.device) {
-            let alike = asks.inquiries.iter().filter(|(_, inquiry)| self.fetch_requests.overlaps(inquiry));
-            loads.extend(alike.map(|(&number, _)| Load::Report(asker, number)));
+            for (&number, inquiry) in &asks.inquiries {
+                let load = Load::Report(asker, number);
+                let is_new = self.answers.has(load) && !self.fetch_requests.shared.contains(&load);
+                loads.extend((is_new && self.fetch_requests.overlaps(inquiry)).then_some(load));
+            }
         }
-        loads.retain(|load| self.answers.has(*load) && !self.fetch_requests.shared.contains(load));
         for load in loads {
             if let Some(report) = self
                 .answers

@@ -122,7 +122,7 @@ impl Replica {
             } else if !self.make_room_for(Use::Summaries, floodline_index::bytes_to_take(&segment, &bytes, true)) {
                 return Err(Fault::Overloaded);
             }
-            forks::check_continuity(&mut self.cx, &self.log, &self.membership, &bytes);
+            forks::check_continuity(&mut self.cx, &self.log, &self.membership, &segment, &bytes);
             let growth = self.log.add_segment(&mut self.cx, &segment, &bytes, &self.membership)?;
             self.tally.contact.updates += growth.updates.len() as u64;
             self.last_segment.restart(&mut self.cx);

@@ -15,8 +15,10 @@ use crate::custody::holdings::BodyRange;
 use crate::custody::{COPIES, Holders, Standing};
 use crate::gossip::state::{Content, Topic};
 use crate::log::Handed;
+use crate::log::indexed::IndexedLog;
+use crate::member::Outbox;
 use crate::storage::eviction::Room;
-use crate::storage::log_holes;
+use crate::storage::log_holes::{self, Holes};
 use crate::version::{HighWaterMarks, Position, Span, VersionVector};
 
 pub(crate) type Anchors = BTreeMap<DeviceId, Anchor>;
@@ -28,16 +30,28 @@ pub(crate) struct OnThreeDisks {
     heads: HighWaterMarks,
 }
 
+impl OnThreeDisks {
+    /// The part of a device's own anchor that can vouch for a write's past. The rest takes a walk through its log and hold.
+    fn anchor_for_pasts(&self, role: Role, outbox: &Outbox, log: &IndexedLog, holes: &Holes) -> Anchor {
+        let mut marked = outbox.write_cursor.written.clone();
+        marked.retain(|writer, _| outbox.writes_by(writer).next().is_none());
+        outbox.ids_from(Standing::Custodied).for_each(|id| marked.add(id));
+        marked.merge(&outbox.anchored);
+        marked.merge(&self.heads);
+        if role == Role::Shelter {
+            return Anchor { marked, ..Anchor::default() };
+        }
+        let (vector, heads) = (holes.sound_vector(log).clone(), holes.sound_heads(log).clone());
+        Anchor { vector, heads, marked, ..Anchor::default() }
+    }
+}
+
 impl Replica {
     pub(crate) fn anchor(&self) -> Anchor {
-        let mut marked = self.outbox.write_cursor.written.clone();
-        marked.retain(|writer, _| self.outbox.writes_by(writer).next().is_none());
-        self.outbox.ids_from(Standing::Custodied).for_each(|id| marked.add(id));
-        marked.merge(&self.outbox.anchored);
-        marked.merge(&self.on_three_disks.heads);
+        let for_pasts = self.on_three_disks.anchor_for_pasts(self.me.role, &self.outbox, &self.log, &self.log_holes);
         if self.me.role == Role::Shelter {
             // Its receipts say the rest.
-            return Anchor { marked, ..Anchor::default() };
+            return for_pasts;
         }
         let further = self
             .log
@@ -47,10 +61,8 @@ impl Replica {
         let aside = self.waiting.placed().map(|(_, body_range)| body_range).chain(self.orphans.whole());
         Anchor {
             further: further.chain(self.orphans.spans()).flat_map(BodyRange::both).collect(),
-            vector: self.log_holes.sound_vector(&self.log).clone(),
-            heads: self.log_holes.sound_heads(&self.log).clone(),
-            marked,
             held: log_holes::whole(&self.log, self.body_store.held()).body_ranges().chain(aside).collect(),
+            ..for_pasts
         }
     }
 
@@ -130,7 +142,9 @@ impl Replica {
         holders: &[DeviceId],
         anchors: &mut Anchors,
     ) -> Standing {
-        anchors.entry(self.me.device).or_insert_with(|| self.anchor());
+        // This device counts as a holder in any case.
+        let own = || self.on_three_disks.anchor_for_pasts(self.me.role, &self.outbox, &self.log, &self.log_holes);
+        anchors.entry(self.me.device).or_insert_with(own);
         let Some((own, wanted)) = self.outbox.get(id).zip(self.outbox.wanted(id)) else { return Standing::Saved };
         let with = |has: &dyn Fn(&Anchor) -> bool| {
             let others = anchors.iter().filter(|(_, anchor)| has(anchor)).map(|(&other, _)| other);

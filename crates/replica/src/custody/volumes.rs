@@ -23,14 +23,13 @@ use crate::storage::log_holes::Holes;
 
 /// All that a shelter or a vehicle holds.
 pub(crate) fn of_all_held(now: Millis, log: &IndexedLog, body_store: &BodyStore) -> BTreeMap<Volume, Holdings> {
-    let bundles = body_store.bundles.iter().map(|(&body_range, manifest)| (manifest.arrived, body_range));
-    let loose = log.loose_spans().flat_map(BodyRange::both).map(|body_range| (now, body_range));
-    let mut volumes = BTreeMap::<_, Vec<_>>::new();
-    bundles
-        .chain(loose)
-        .for_each(|(arrived, body_range)| volumes.entry(Volume::at(arrived)).or_default().push(body_range));
-    let whole = |held| log_holes::whole(log, &Holdings::from_iter(held));
-    bounded(volumes.into_iter().map(|(volume, held)| (volume, whole(held))).collect())
+    let (mut volumes, loose) = (body_store.by_volume().clone(), Vec::from_iter(log.loose_spans()));
+    if !loose.is_empty() {
+        let latest = volumes.entry(Volume::at(now)).or_default();
+        let in_lane = |lane| loose.iter().map(move |&span| BodyRange { lane, span });
+        *latest = latest.body_ranges().chain(Lane::BOTH.into_iter().flat_map(in_lane)).collect();
+    }
+    bounded(volumes.into_iter().map(|(volume, held)| (volume, log_holes::whole(log, &held))).collect())
 }
 
 /// A handheld forgets the volumes that are wholly below its floor, and vehicles' that shelters have taken over. If

@@ -161,4 +161,9 @@ impl Scope {
                 taken_in.or_else(|| self.homes.of(span)).is_some_and(|home| Some(home) == self.peer)
             })
     }
+
+    /// Whether that holds for every segment, as it does in a fleet of one district.
+    pub fn sends_all_whole(&self) -> bool {
+        self.stays.is_empty()
+    }
 }

@@ -248,9 +248,7 @@ impl Replica {
 
     fn pin(&mut self, notice: Arc<Notice>, content: Content) {
         let pin = notice.pin;
-        if pin.0 != Topic::Asks {
-            self.sheltered.forget();
-        }
+        self.sheltered.note_notice(pin, &self.membership, &self.log);
         let is_own = pin.1 == self.me.device && pin.0 != Topic::Anchor;
         if is_own || pin.0.is_about_the_membership() || self.fits(Use::Notice, notice.bytes() as u64) {
             GossipState::save(&mut *self.cx.disk, &notice);

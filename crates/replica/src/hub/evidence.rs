@@ -162,6 +162,24 @@ impl Hub {
         receipts.map(|receipt| receipt.holder).filter(|&holder| !membership.is_lost(holder))
     }
 
+    /// A device that is here speaks for itself: a notice may be from before it lost its disk.
+    fn is_here(&self, me: DeviceId, device: DeviceId) -> bool {
+        device == me || self.keepers.iter().any(|id| self.members[id].device == device)
+    }
+
+    /// This device's `own` hold, the receipts for a stream that this hub has been given, and those `notices` that count.
+    fn pledges_with<'a>(
+        &'a self,
+        own @ (me, _): (DeviceId, &'a Holdings),
+        stream: Stream,
+        notices: impl IntoIterator<Item = (DeviceId, &'a Holdings)>,
+    ) -> impl Iterator<Item = (DeviceId, &'a Holdings)> {
+        let receipts = self.ledger.receipts.get(&stream).into_iter().flatten();
+        let here = receipts.map(|(&device, receipt)| (device, &receipt.holdings)).chain([own]);
+        let afar = self.far_receipts.of(stream).map(|receipt| (receipt.holder, &receipt.holdings));
+        here.chain(notices.into_iter().chain(afar).filter(move |&(device, _)| !self.is_here(me, device)))
+    }
+
     pub(crate) fn doubts(&mut self) -> &mut Doubts {
         &mut self.ledger.doubts
     }
@@ -347,33 +365,15 @@ impl Replica {
     /// Everything that speaks of a stream: this device's own hold, its keepers' receipts, and the gossip state.
     pub(crate) fn pledges(&self, stream: Stream) -> impl Iterator<Item = (DeviceId, &Holdings)> {
         let notices = self.gossip.holdings().iter().map(|(&device, holdings)| (device, holdings));
-        self.pledges_with(stream, notices.filter(move |(_, held)| held.has_any_of(stream)))
-    }
-
-    /// A device that is here speaks for itself: a notice may be from before it lost its disk.
-    fn is_here(&self, device: DeviceId) -> bool {
-        device == self.me.device || self.hub.keepers.iter().any(|id| self.hub.members[id].device == device)
-    }
-
-    fn pledges_with<'a>(
-        &'a self,
-        stream: Stream,
-        notices: impl IntoIterator<Item = (DeviceId, &'a Holdings)>,
-    ) -> impl Iterator<Item = (DeviceId, &'a Holdings)> {
-        let receipts = self.hub.ledger.receipts.get(&stream).into_iter().flatten();
-        let here = receipts
-            .map(|(&device, receipt)| (device, &receipt.holdings))
-            .chain([(self.me.device, self.body_store.held())]);
-        let afar = self.hub.far_receipts.of(stream).filter(move |receipt| !self.is_here(receipt.holder));
-        here.chain(notices.into_iter().filter(|&(device, _)| !self.is_here(device)))
-            .chain(afar.map(|receipt| (receipt.holder, &receipt.holdings)))
+        let notices = notices.filter(move |(_, held)| held.has_any_of(stream));
+        self.hub.pledges_with((self.me.device, self.body_store.held()), stream, notices)
     }
 
     /// Who holds a position, and the last position up to which it is the same devices.
     pub(crate) fn holders_at(&self, lane: Lane, position: Position) -> (Holders<'_>, u32) {
-        let body_range = BodyRange { lane, span: position.into() };
-        let (mut devices, mut until) = self.gossip.holders_at(lane, position, |device| !self.is_here(device));
-        for (device, holdings) in self.pledges_with(position.stream, []) {
+        let (me, body_range) = (self.me.device, BodyRange { lane, span: position.into() });
+        let (mut devices, mut until) = self.gossip.holders_at(lane, position, |device| !self.hub.is_here(me, device));
+        for (device, holdings) in self.hub.pledges_with((me, self.body_store.held()), position.stream, []) {
             until = until.min(holdings.alike_until(body_range));
             devices.extend(holdings.covers(body_range).then_some(device));
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_names::{Likeness, Mention, NameList};
-use floodline_record::{Action, Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
+use floodline_record::{Action, Body, DeviceId, Origin, Record, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use super::leases::Leases;
@@ -225,8 +225,18 @@ impl Cache {
 
     /// The records that those kept for good are about, and of which there is no copy here.
     pub fn missing_subjects(&self, disk: &dyn Disk) -> BTreeSet<RecordId> {
-        let subjects = self.records().filter(|&id| self.keeps(id)).filter_map(|id| self.get(disk, id)?.subject());
+        let subjects = self.records().filter(|&id| self.keeps(id)).filter_map(|id| self.subject_of(disk, id));
         subjects.filter(|subject| !self.kept.contains_key(subject)).collect()
+    }
+
+    /// A row begins with its record's origin, so the fields need not be decoded, unless the journal may have a create.
+    fn subject_of(&self, disk: &dyn Disk, id: RecordId) -> Option<RecordId> {
+        let row = disk.get(Table::Cache, &id.to_key())?;
+        let may_change = self.unfolded.get(&id).into_iter().flatten().any(|update| update.origin().is_some());
+        match postcard::take_from_bytes::<(Pinning, Option<Origin>)>(&row) {
+            Ok(((_, origin @ Some(_)), _)) if !may_change => Record { origin, ..Record::default() }.subject(),
+            _ => self.get(disk, id)?.subject(),
+        }
     }
 
     pub fn subscription(&self) -> Subscribe {

@@ -5,7 +5,6 @@ use floodline_disk::Table;
 use floodline_fleet::{Claims, Role};
 
 use crate::camp::election;
-use crate::custody::backing::Backing;
 use crate::custody::copies::Copying;
 use crate::custody::holdings::BodyRange;
 use crate::custody::release::{Grounds, Release, permit};
@@ -38,28 +37,38 @@ pub(crate) struct Eviction {
     free: u64,
 }
 
+/// Why a bundle is not spare.
+#[derive(PartialEq)]
+enum Needed {
+    /// It has too few holders to go, however short of room the device is.
+    UntilMoreReceipts,
+    ForNow,
+}
+
 /// The one rule for which bundles a device does not keep, given each one's size. Eviction and admission both ask it,
 /// since a device that accepted what it evicts would be sent the same bundles for ever.
 ///
 /// Unless room is `low`, a keeper holds on to its camp's bodies while it has their summaries, so that the camp can read
 /// them, and a vehicle holds on to those that it spreads.
-fn spare_bundles(device: &Replica, low: bool) -> impl FnMut(BodyRange, u32) -> Option<Release<BodyRange>> {
+fn spare_bundles(device: &Replica, low: bool) -> impl Fn(BodyRange, u32) -> Result<Release<BodyRange>, Needed> {
     let Replica { membership, gossip, log, keeper, .. } = device;
     let role = device.me.role;
     let keeps_all = role == Role::Shelter || (!low && device.room == Room::Ample && is_bar_lowered(membership));
-    let must_be_spread = !low || role.is_vehicle();
-    let enough = if must_be_spread { Backing::Spread } else { Backing::Firm };
-    let mut backing = gossip.backing(membership);
     move |body_range, bytes| {
         let is_useful = || match role.is_vehicle() {
             true => spreads(body_range, bytes),
             false => *keeper && !log.floor().has(body_range.span),
         };
-        if keeps_all || (!low && is_useful()) || backing(body_range) < enough {
-            return None;
+        if keeps_all || (!low && is_useful()) {
+            return Err(Needed::ForNow);
         }
         let holders = Holders::sufficient(membership, gossip.holders(body_range));
-        permit(body_range, Grounds::Pledged(role, &holders)).filter(|_| holders.is_spread() || !must_be_spread)
+        let release = permit(body_range, Grounds::Pledged(role, &holders)).ok_or(Needed::UntilMoreReceipts)?;
+        match holders.is_spread() {
+            false if role.is_vehicle() => Err(Needed::UntilMoreReceipts),
+            false if !low => Err(Needed::ForNow),
+            _ => Ok(release),
+        }
     }
 }
 
@@ -68,7 +77,7 @@ pub(crate) fn would_evict(device: &Replica, offer: Offer) -> bool {
     let Load::Bundle(body_range) = offer.load else { return false };
     // A phone that has room may pass a bundle on before it next makes room.
     let may_pass_on = device.me.role == Role::Handheld && !device.is_full();
-    !may_pass_on && spare_bundles(device, device.budget().is_low())(body_range, offer.bytes).is_some()
+    !may_pass_on && spare_bundles(device, device.budget().is_low())(body_range, offer.bytes).is_ok()
 }
 
 impl Replica {
@@ -280,10 +289,12 @@ impl Replica {
     }
 
     fn evict_bundles(&mut self, low: bool) {
-        let (mut spare, is_full) = (spare_bundles(self, low), self.is_full());
-        let must_stay = |manifest: &Manifest| manifest.is_passing_through(self.cx.now) && !is_full;
-        let bundles = self.body_store.bundles.iter().filter(|(_, manifest)| !must_stay(manifest));
-        let releases = Vec::from_iter(bundles.filter_map(|(&body_range, manifest)| spare(body_range, manifest.bytes)));
+        let (spare, mut releases) = (spare_bundles(self, low), Vec::new());
+        self.body_store.judge(&self.membership, |body_range, bytes| {
+            spare(body_range, bytes).map(|release| releases.push(release)) != Err(Needed::UntilMoreReceipts)
+        });
+        let must_stay = |manifest: &Manifest| manifest.is_passing_through(self.cx.now) && !self.is_full();
+        releases.retain(|release| !must_stay(&self.body_store.bundles[&release.copy()]));
         drop(spare);
         self.body_store.evict(&mut *self.cx.disk, &self.log, &releases);
     }
@@ -292,11 +303,46 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use floodline_fleet::Role::{Shelter, Truck};
+    use floodline_record::{DeviceId, Writer};
     use serde_json::json;
 
     use super::*;
+    use crate::bodies::{Bundle, Provenance};
+    use crate::custody::holdings::{Holdings, Lane};
+    use crate::gossip::state::{Notice, Topic};
+    use crate::link::LOCAL;
     use crate::link::message::SyncMessage;
+    use crate::meter::{self, Work};
+    use crate::storage::rows::encode;
     use crate::testbed::{Testbed, noise};
+    use crate::version::{Span, Stream};
+
+    #[test]
+    fn a_bundle_that_lacks_holders_is_judged_again_only_when_a_receipt_speaks_of_it() {
+        let mut bed = Testbed::new(&[Role::Handheld, Shelter, Shelter, Shelter]);
+        let body_range = |hub, n| {
+            let stream = Stream(Writer { device: DeviceId(hub), incarnation: 0 });
+            BodyRange { lane: Lane::Creates, span: Span { stream, first: n, last: n } }
+        };
+        let phone = &mut bed.devices[0];
+        for it in (1..=50).flat_map(|hub| (1..=20).map(move |n| body_range(hub, n))) {
+            let bytes = encode(&Bundle::new(it, &[]));
+            phone.body_store.store_bundle(&mut *phone.cx.disk, it, &bytes, &[], Provenance::Charge, Millis(0));
+        }
+        let evict = |bed: &mut Testbed| {
+            let ((), work) = meter::counting(|| bed.devices[0].evict_bundles(true));
+            (work[Work::Item], bed.devices[0].body_store.bundles.len())
+        };
+        assert_eq!([(); 2].map(|()| evict(&mut bed)), [(1000, 1000), (0, 1000)]);
+        for shelter in 1..=3 {
+            let (signer, held) = (&bed.devices[shelter], Holdings::from_iter((5..=7).map(|n| body_range(9, n))));
+            let pin = (Topic::Holdings(Default::default()), signer.me.device);
+            let notice = Notice::sign(&signer.enrolment.secret, pin, 1, &held);
+            bed.devices[0].take_notice(LOCAL, notice.into()).unwrap();
+            let (work, left) = evict(&mut bed);
+            assert!(work < 50 && left == if shelter < 3 { 1000 } else { 997 }, "{work} {left}");
+        }
+    }
 
     #[test]
     fn a_device_declines_a_bundle_that_it_would_evict() {

@@ -529,7 +529,7 @@ impl Replica {
                 && log_holes::may_pass_over(self.me.role, &self.membership, &self.gossip, waited, span)
                 && !log_holes::cache_would_miss(&self.log, &self.cache.cut.vector, span)
             {
-                forks::check_continuity(&mut self.cx, &self.log, &self.membership, bytes);
+                forks::check_continuity(&mut self.cx, &self.log, &self.membership, &segment, bytes);
                 let placed = self.hub.members_writes_in(&self.log, &segment);
                 self.pass_over(&segment, bytes)?;
                 placed
@@ -538,7 +538,7 @@ impl Replica {
             }
             return Ok(Outcome::NoRoom);
         }
-        forks::check_continuity(&mut self.cx, &self.log, &self.membership, bytes);
+        forks::check_continuity(&mut self.cx, &self.log, &self.membership, &segment, bytes);
         let growth = self.log.add_segment(&mut self.cx, &segment, bytes, &self.membership)?;
         let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
         self.stays.note_unloaded(&mut *self.cx.disk, around);

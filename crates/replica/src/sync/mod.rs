@@ -284,6 +284,9 @@ impl Exchange {
 
     /// Whether the peer would be sent these summaries whole, or the log no longer has them to send.
     pub fn shares_segment(&self, log: &Log, span: Span) -> bool {
+        if self.scope.sends_all_whole() {
+            return true;
+        }
         let mut segments = log.segments_in(span).peekable();
         segments.peek().is_none() || segments.any(|(offset, segment)| self.scope.sends_whole(offset, segment))
     }

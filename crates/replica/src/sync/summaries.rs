@@ -658,7 +658,7 @@ impl Replica {
         if !is_wanted {
             return Ok(false);
         }
-        forks::check_continuity(&mut self.cx, &self.log, &self.membership, bytes);
+        forks::check_continuity(&mut self.cx, &self.log, &self.membership, segment, bytes);
         if passing {
             self.traffic(id).updates += self.pass_over(segment, bytes)?;
             return Ok(true);

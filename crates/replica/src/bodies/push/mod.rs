@@ -223,8 +223,8 @@ impl Pushes {
         receiver: DeviceId,
     ) -> bool {
         let is_served = |camp| self.labels.get(id, camp).is_some() && camp_of(membership, receiver) != Some(camp);
-        let mut askers = gossip.asks().iter().filter(|(_, asks)| asks.bodies.contains(&id));
-        self.labels.of(id).is_some() && askers.all(|(&asker, _)| camp_of(membership, asker).is_some_and(is_served))
+        self.labels.of(id).is_some()
+            && gossip.askers_of(id).all(|asker| camp_of(membership, asker).is_some_and(is_served))
     }
 
     /// Nothing unless the peer on a link is in the district, or may bring an addendum nearer to it.

@@ -92,8 +92,7 @@ pub(crate) fn known(disk: &dyn Disk, membership: &Membership, gossip: &GossipSta
 }
 
 /// Whether a segment puts other writes than the log does at some positions that both have.
-fn has_other_writes(disk: &dyn Disk, log: &Log, bytes: &[u8]) -> bool {
-    let Some(segment) = Segment::reopen(bytes) else { return false };
+fn has_other_writes(disk: &dyn Disk, log: &Log, segment: &Segment) -> bool {
     let (span, mut differs) = (segment.span, false);
     log.visit(disk, Span { last: span.last.min(log.vector().get(span.stream)), ..span }, |n, had| {
         differs |= segment.updates[(n - span.first) as usize].id != had.id;
@@ -102,7 +101,7 @@ fn has_other_writes(disk: &dyn Disk, log: &Log, bytes: &[u8]) -> bool {
 }
 
 /// Checks that a verified segment, which the log is about to take, goes on from the last entry that the log has.
-pub(crate) fn check_continuity(cx: &mut Context, log: &Log, membership: &Membership, bytes: &[u8]) {
+pub(crate) fn check_continuity(cx: &mut Context, log: &Log, membership: &Membership, segment: &Segment, bytes: &[u8]) {
     let Some(sealed) = decode::<Sealed>(bytes) else { return };
     let (disk, stream) = (&*cx.disk, sealed.span.stream);
     let (last, signer) = (Position { stream, n: log.vector().get(stream) }, membership.signer_of(stream));
@@ -117,12 +116,12 @@ pub(crate) fn check_continuity(cx: &mut Context, log: &Log, membership: &Members
         .core_ending_at(previous)
         .and_then(|_| log.head_at(disk, previous))
         .is_some_and(|head| head != sealed.proof.before);
-    if is_unproved && (is_broken || follows_another_core || (previous < last && has_other_writes(disk, log, bytes))) {
+    if is_unproved && (is_broken || follows_another_core || (previous < last && has_other_writes(disk, log, segment))) {
         note_disputed(cx, membership, stream);
     } else if (is_broken || previous < last)
         && sealed.form.is_whole()
-        && let Some((own, segment)) = History::ending_at(disk, log, last).zip(Segment::reopen(bytes))
-        && let Some(proof) = ForkProof::of(own, History::of(&sealed, &segment))
+        && let Some(own) = History::ending_at(disk, log, last)
+        && let Some(proof) = ForkProof::of(own, History::of(&sealed, segment))
     {
         note_proof(cx, &proof);
     }
