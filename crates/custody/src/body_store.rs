@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bundle::Bundle;
 use super::unpacked::Unpacked;
-use crate::arrivals::Arrivals;
+use crate::changed_bodies::ChangedBodies;
 use crate::holdings::{BodyRange, Holdings, Lane};
 use crate::release::{Grounds, Release, permit};
 use crate::unjudged::Unjudged;
@@ -123,7 +123,7 @@ pub struct BodyStore {
     grown: BTreeSet<Stream>,
     /// The bodies that have come, by whatever way, since `take_gained` was last called.
     gained: Vec<(Position, UpdateId)>,
-    pub arrivals: Arrivals,
+    pub changed_bodies: ChangedBodies,
     /// Heavy bundles of edits, whose remains are about to be made.
     pub rested: Vec<BodyRange>,
     /// How often this disk has had word that what was lasting may be so no longer.
@@ -253,7 +253,7 @@ impl BodyStore {
         let update = &entry.write.update;
         if update.body.is_some() {
             disk.save(Table::BodyIndex, &update.id.to_key(), &(Lane::of(update), entry.position));
-            self.arrivals.note(update.id);
+            self.changed_bodies.note(update.id);
             self.gained.push((entry.position, update.id));
         }
         BodyRange::both(entry.position).into_iter().for_each(|body_range| self.held.insert(body_range));
@@ -321,7 +321,7 @@ impl BodyStore {
         now: Millis,
     ) {
         for &(n, id) in bodies {
-            self.arrivals.note(id);
+            self.changed_bodies.note(id);
             self.gained.push((Position { stream: body_range.span.stream, n }, id));
             disk.save(
                 Table::BodyIndex,
@@ -453,6 +453,7 @@ impl BodyStore {
             self.unpacked.take();
         }
         for id in bodies.into_iter().filter(|&id| !self.has_body(disk, id)).collect::<Vec<_>>() {
+            self.changed_bodies.note(id);
             disk.delete(Table::BodyIndex, &id.to_key());
         }
     }

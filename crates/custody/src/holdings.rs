@@ -103,6 +103,12 @@ impl Holdings {
         (rank(run, 0) == rank(body_range, 0)).then_some(run)
     }
 
+    /// That run, and the later ones of its stream and lane.
+    pub(crate) fn runs_from(&self, body_range: BodyRange) -> &[BodyRange] {
+        let later = &self.0[self.0.partition_point(|&run| end(run) < start(body_range))..];
+        &later[..later.partition_point(|&run| rank(run, 0) == rank(body_range, 0))]
+    }
+
     pub fn insert(&mut self, mut body_range: BodyRange) {
         let from = self.0.partition_point(|&run| end(run) + 1 < start(body_range));
         let joined = self.0[from..].iter().take_while(|&&run| start(run) <= end(body_range) + 1).count();

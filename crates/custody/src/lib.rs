@@ -3,12 +3,13 @@
 //! Receipts spread as [`notices`], and speak of the bundles in a [`body_store`]. This layer knows nothing of links.
 
 pub mod anchor;
-pub mod arrivals;
 pub mod backing;
 pub mod body_store;
 pub mod bundle;
+pub mod changed_bodies;
 pub mod claims;
 pub mod disproof;
+pub mod headcount;
 pub mod holdings;
 #[cfg(test)]
 mod model;

@@ -151,9 +151,28 @@ impl Vocabulary {
         self.known.find(spread(&key), |known| known >> 8 == key >> 8).is_some()
     }
 
+    /// A full handheld does this at every pass, so the words that stay are moved, and not learnt again.
     pub fn retain(&mut self, keep: impl Fn(Term) -> bool) {
         let old = std::mem::take(self);
-        tagged_words(&old.text).filter(|(word, _)| keep(term(word))).for_each(|(word, it)| self.learn(word, it));
+        let mut moved_to = vec![None; old.len()];
+        for at in (0..old.len()).filter(|&at| keep(term(old.word(at)))) {
+            let (word, writing) = (old.word(at), old.writing(at));
+            let key = key_of(word) | writing as u64;
+            self.known.insert_unique(spread(&key), key, spread);
+            moved_to[at] = Some(self.ends.len() as u32);
+            self.text.extend(word);
+            self.ends.push(self.text.len() as u32);
+            self.text.push(writing.tag());
+            self.letters.iter_mut().zip(&old.letters).for_each(|(half, old)| half.push(old[at]));
+            self.sounds.push(old.sounds[at]);
+            self.first_sounds.push(old.first_sounds[at]);
+        }
+        let stays = |at: &mut u32| moved_to[*at as usize].map(|to| *at = to).is_some();
+        (self.outlines, self.by_families, self.by_beginning) = (old.outlines, old.by_families, old.by_beginning);
+        self.outlines.iter_mut().for_each(|words| words.retain_mut(|(at, _)| stays(at)));
+        self.by_families.values_mut().for_each(|words| words.retain_mut(|(at, _)| stays(at)));
+        self.by_beginning.values_mut().for_each(|words| words.retain_mut(stays));
+        self.by_beginning.retain(|_, words| !words.is_empty());
     }
 
     /// The words that most resemble this one. The word itself is always among them.
@@ -311,5 +330,31 @@ impl Vocabulary {
     fn word(&self, at: usize) -> &[u8] {
         let start = at.checked_sub(1).map_or(0, |before| self.ends[before] + 1);
         &self.text[start as usize..self.ends[at] as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::query::Reach;
+    use crate::spelling::written_words;
+    use crate::spellings::Wanted;
+
+    #[test]
+    fn the_words_that_are_retained_are_found_as_if_no_others_had_been_learnt() {
+        let listed = include_str!("../data/given-names.txt").lines().filter(|line| !line.starts_with('#'));
+        let names =
+            listed.flat_map(|line| line.split([' ', ':'])).chain("محمد Иван राम ويليام Стивен Уильям".split(' '));
+        let (words, keep) = (Vec::from_iter(names.flat_map(written_words)), |term: Term| !term.is_multiple_of(3));
+        let (mut trimmed, mut fresh) = (Vocabulary::default(), Vocabulary::default());
+        words.iter().for_each(|(word, writing)| trimmed.learn(word, *writing));
+        trimmed.retain(keep);
+        words.iter().filter(|(word, _)| keep(term(word))).for_each(|(word, writing)| fresh.learn(word, *writing));
+        assert_eq!(trimmed.text(), fresh.text());
+        for (word, writing) in words.into_iter().rev().step_by(5) {
+            assert_eq!(trimmed.knows(&word), fresh.knows(&word));
+            let wanted = Wanted { word, writing, most: 8, reach: Reach::BySound };
+            assert_eq!(wanted.among(&trimmed), wanted.among(&fresh));
+        }
     }
 }

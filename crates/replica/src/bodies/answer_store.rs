@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_custody::arrivals::Arrivals;
+use floodline_custody::changed_bodies::ChangedBodies;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::{Body, Digest, UpdateId, deflate_quickly};
@@ -64,7 +64,7 @@ pub(crate) struct Answers {
     memory_bytes: u64,
     /// Answers that have had their turn here and made way for others, and that may still be asked for.
     pub(super) displaced: BTreeSet<Load>,
-    pub(super) arrivals: Arrivals,
+    pub(super) changed_bodies: ChangedBodies,
 }
 
 impl Answers {
@@ -96,11 +96,19 @@ impl Answers {
         if let Some(total) = self.total_of(&kept) {
             *total += u64::from(kept.bytes);
         }
+        self.note_change(load);
         self.kept.insert(load, kept);
+    }
+
+    fn note_change(&mut self, load: Load) {
+        if let Load::Body(id) = load {
+            self.changed_bodies.note(id);
+        }
     }
 
     fn take(&mut self, load: Load) -> Option<Kept> {
         let kept = self.kept.remove(&load)?;
+        self.note_change(load);
         if let Some(total) = self.total_of(&kept) {
             *total -= u64::from(kept.bytes);
         }
@@ -233,9 +241,6 @@ impl Answers {
     }
 
     pub(super) fn put_on(&mut self, disk: &mut dyn Disk, shelf: Shelf, load: Load, row: &[u8]) {
-        if let Load::Body(id) = load {
-            self.arrivals.note(id);
-        }
         let replaced = self.take(load);
         // A true body replaces a false one where that is.
         let is_on_disk = shelf == Shelf::Disk || replaced.as_ref().is_some_and(|it| it.in_memory.is_none());

@@ -1,7 +1,7 @@
 //! Which of the bodies that are asked for are on this device.
 //!
 //! A carrier may know of thousands of asks, and makes an offer every few seconds. So it looks for each body once for each
-//! version of the asker's notice, and is then told of the bodies that arrive.
+//! version of the asker's notice, and is then told of the bodies that come and go.
 
 use std::collections::BTreeMap;
 
@@ -11,19 +11,24 @@ use floodline_record::{DeviceId, UpdateId};
 use super::answers::is_worth_answering;
 use super::{Answers, BodyStore};
 use crate::gossip::state::{GossipState, Topic};
+use crate::link::message::Load;
 use crate::membership::Membership;
 
-/// One version of one device's asks, in the notice's order, each with whether its body has been found here.
+/// The size at which a body is offered before it has been compressed.
+const TYPICAL_BODY_BYTES: u32 = 1500;
+
+/// One version of one device's asks, in the notice's order, each with its body's size if that is here.
 struct Asked {
     version: u64,
-    bodies: Vec<(UpdateId, bool)>,
+    bodies: Vec<(UpdateId, Option<u32>)>,
 }
 
 #[derive(Default)]
 pub(crate) struct Answerable(BTreeMap<DeviceId, Asked>);
 
-fn is_here(disk: &dyn Disk, body_store: &BodyStore, answers: &Answers, id: UpdateId) -> bool {
-    answers.has_body(id) || body_store.has_body(disk, id)
+/// The size at which a body is offered, if it is here.
+fn bytes_here(disk: &dyn Disk, body_store: &BodyStore, answers: &Answers, id: UpdateId) -> Option<u32> {
+    answers.bytes_to_send(Load::Body(id)).or_else(|| body_store.has_body(disk, id).then_some(TYPICAL_BODY_BYTES))
 }
 
 impl Answerable {
@@ -34,27 +39,29 @@ impl Answerable {
         body_store: &mut BodyStore,
         answers: &mut Answers,
     ) {
-        let arrivals = body_store.arrivals.take().zip(answers.arrivals.take());
-        self.0.retain(|&asker, it| arrivals.is_some() && it.version == gossip.version((Topic::Asks, asker)));
-        for id in arrivals.into_iter().flat_map(|(held, answered)| held.into_iter().chain(answered)) {
-            for Asked { bodies, .. } in self.0.values_mut() {
-                if let Ok(index) = bodies.binary_search_by_key(&id, |&(id, _)| id) {
-                    bodies[index].1 = true;
+        let changes = body_store.changed_bodies.take().zip(answers.changed_bodies.take());
+        self.0.retain(|&asker, it| changes.is_some() && it.version == gossip.version((Topic::Asks, asker)));
+        for id in changes.into_iter().flat_map(|(held, answered)| held.into_iter().chain(answered)) {
+            for asker in gossip.askers_of(id) {
+                if let Some(Asked { bodies, .. }) = self.0.get_mut(&asker)
+                    && let Ok(index) = bodies.binary_search_by_key(&id, |&(id, _)| id)
+                {
+                    bodies[index].1 = bytes_here(disk, body_store, answers, id);
                 }
             }
         }
-        for (&asker, asks) in gossip.asks() {
+        for (&asker, asks) in gossip.asks().iter().filter(|(_, asks)| !asks.bodies.is_empty()) {
             self.0.entry(asker).or_insert_with(|| Asked {
                 version: gossip.version((Topic::Asks, asker)),
-                bodies: asks.bodies.iter().map(|&id| (id, is_here(disk, body_store, answers, id))).collect(),
+                bodies: asks.bodies.iter().map(|&id| (id, bytes_here(disk, body_store, answers, id))).collect(),
             });
         }
     }
 
-    /// Those of a device's asks whose bodies have been found here, each with its index. Some may have been dropped since.
-    pub fn found(&self, asker: DeviceId) -> impl Iterator<Item = (usize, UpdateId)> {
+    /// Those of a device's asks whose bodies are here, each with its index and its size.
+    pub fn found(&self, asker: DeviceId) -> impl Iterator<Item = (usize, UpdateId, u32)> {
         let bodies = self.0.get(&asker).into_iter().flat_map(|asked| asked.bodies.iter().enumerate());
-        bodies.filter_map(|(index, &(id, is_found))| is_found.then_some((index, id)))
+        bodies.filter_map(|(index, &(id, bytes))| Some((index, id, bytes?)))
     }
 
     /// The bodies that are asked for, and that this device cannot give.
@@ -68,9 +75,6 @@ impl Answerable {
         self.catch_up(disk, gossip, body_store, answers);
         let asks = self.0.iter().filter(|&(&asker, _)| is_worth_answering(gossip, membership, asker));
         let bodies = asks.flat_map(|(_, asked)| &asked.bodies);
-        bodies
-            .filter(|&&(id, is_found)| !(is_found && is_here(disk, body_store, answers, id)))
-            .map(|&(id, _)| id)
-            .collect()
+        bodies.filter(|(_, bytes)| bytes.is_none()).map(|&(id, _)| id).collect()
     }
 }

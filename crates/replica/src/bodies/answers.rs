@@ -28,8 +28,6 @@ use crate::{LinkId, Millis, Replica};
 
 /// One pass can bring more records than a handheld has room for, and a family may not be back for a day or two.
 pub(super) const OUTLASTS_NEWS_FOR: Millis = Millis::hours(72);
-/// The size at which a body is offered before it has been compressed.
-const TYPICAL_BODY_BYTES: u32 = 1500;
 
 /// A destroyed device never takes its asks down, so a lost one is answered only if it has spoken since the ruling.
 pub(super) fn is_worth_answering(gossip: &GossipState, membership: &Membership, asker: DeviceId) -> bool {
@@ -97,19 +95,17 @@ impl Replica {
         let (mut offers, mut unreported) = (Vec::new(), Vec::new());
         for (&asker, asks) in askers.filter(|&(&asker, _)| is_worth_answering(&self.gossip, &self.membership, asker)) {
             let terms = self.gossip.terms_of_asks(asker);
-            let is_open = |&(index, body): &(usize, UpdateId)| {
+            let is_open = |&(index, body, _): &(usize, UpdateId, u32)| {
                 let has_it = || terms.is_unhurried(index) && self.peer_copies.has(peer.device, Load::Body(body));
                 asker == peer.device || (terms.body_reaches(index, peer.district) && !has_it())
             };
-            let bodies = self.answerable.found(asker).filter(is_open).filter_map(|(index, id)| {
-                let held = || self.body_store.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
-                let bytes = self.answers.bytes_to_send(Load::Body(id)).or_else(held)?;
+            let bodies = self.answerable.found(asker).filter(is_open).map(|(index, id, bytes)| {
                 let urgency = match self.pushes.serves_askers(&self.gossip, &self.membership, id, peer.device) {
                     true => Urgency::Race,
                     false if terms.is_unhurried(index) => Urgency::Completion,
                     false => Urgency::Asked,
                 };
-                Some(Offer::new(urgency, Load::Body(id), bytes))
+                Offer::new(urgency, Load::Body(id), bytes)
             });
             let mut bodies = Vec::from_iter(bodies);
             bodies.sort_by_key(|offer| offer.urgency == Urgency::Completion);

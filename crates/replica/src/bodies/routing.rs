@@ -20,6 +20,7 @@ use super::offer_queue::Relation;
 use crate::bodies::score::Reach;
 use crate::camp::election::Duty;
 use crate::custody::backing::Backing;
+use crate::custody::headcount::Headcount;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
 use crate::custody::{COPIES, Holders};
 use crate::gossip::state::GossipState;
@@ -299,6 +300,8 @@ impl Replica {
         let Some(peer) = self.links.peer(id) else { return Vec::new() };
         let mut queue = self.exchanges.offer_queue(id).map(std::mem::take).unwrap_or_default();
         let (theirs, mut lasting) = (self.gossip.holdings().get(&peer.device), Vec::new());
+        let members = Headcount::new(|stream| self.hub.members_receipts(&self.membership, stream));
+        let peers_receipt = Headcount::new(|_| theirs);
         // Weighing a bundle is slow, and a shelter may hold ten thousand that are not yet lasting.
         let only_keeps = self.hub.is_keeper(id) && !self.hub.is_carrier(id) && peer.role == Role::Handheld;
         // Among few shelters a walker may stay too full to be a keeper for good. It then carries bundles in transit.
@@ -320,10 +323,7 @@ impl Replica {
         let is_walker = self.hub.is_walker(id);
         let may_want = |manifest: &Manifest| !only_reads || (is_walker && is_adrift(manifest));
         let is_open = |body_range: BodyRange, manifest: &Manifest| {
-            let is_its_business = || {
-                manifest.provenance == Provenance::Native
-                    && 1 + self.hub.members_holding(&self.membership, body_range).count() < COPIES
-            };
+            let is_its_business = || manifest.provenance == Provenance::Native && 1 + members.of(body_range) < COPIES;
             // A camp that cannot make three copies takes the help of any vehicle.
             let lacks_copies =
                 || is_its_business() && !self.gossip.holders_of(&self.membership, body_range).is_custodied();
@@ -366,10 +366,7 @@ impl Replica {
                 && (peer.role != Role::Handheld || is_due_at(self.cx.now, &bridged, body_range, manifest));
             let spreads = wants_everything || (spreads && self.districts.spreads_to(peer, manifest));
             // The cheapest tests come first, since most of a backlog fails one of them.
-            if (known_lasting && !spreads)
-                || theirs.is_some_and(|theirs| theirs.covers(body_range))
-                || !is_open(body_range, manifest)
-            {
+            if (known_lasting && !spreads) || peers_receipt.of(body_range) > 0 || !is_open(body_range, manifest) {
                 continue;
             }
             let case = (!known_lasting).then(|| {
@@ -400,7 +397,7 @@ impl Replica {
                     let next_door =
                         (wants_everything || (spreads && peer.bond == Bond::Camp)).then_some(Urgency::Spread);
                     // A member counts only itself: its hub declines what the camp has enough of.
-                    let in_camp = 1 + self.hub.members_holding(&self.membership, body_range).count();
+                    let in_camp = 1 + members.of(body_range);
                     let urgency = encounter.urgency(&case, in_camp, self.body_store.is_set_back(manifest));
                     let urgency = match urgency.or(next_door) {
                         // A busy phone has no room for spare copies, but keeps some for what is passing through.
@@ -425,7 +422,7 @@ impl Replica {
             if let Some(urgency) = urgency {
                 // Only among few shelters can a carrier need to count on phones.
                 let is_holder = self.membership.has_few_shelters() && self.log.retains(body_range.span);
-                let others = || self.hub.members_holding(&self.membership, body_range).take(COPIES).count();
+                let others = || members.of(body_range).min(COPIES);
                 let copies = if is_holder { 1 + others() as u8 } else { 0 };
                 queue.insert(
                     body_range,

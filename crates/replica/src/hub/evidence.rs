@@ -162,6 +162,12 @@ impl Hub {
         receipts.map(|receipt| receipt.holder).filter(|&holder| !membership.is_lost(holder))
     }
 
+    /// The receipts that [`Self::members_holding`] counts.
+    pub(crate) fn members_receipts(&self, membership: &Membership, stream: Stream) -> Vec<&Holdings> {
+        let receipts = self.ledger.receipts_for(stream).filter(|receipt| !membership.is_lost(receipt.holder));
+        receipts.map(|receipt| &receipt.holdings).collect()
+    }
+
     /// A device that is here speaks for itself: a notice may be from before it lost its disk.
     fn is_here(&self, me: DeviceId, device: DeviceId) -> bool {
         device == me || self.keepers.iter().any(|id| self.members[id].device == device)

@@ -1,4 +1,4 @@
-//! The bodies that a store has gained since its one reader last looked.
+//! The bodies that a store has gained or lost since its one reader last looked.
 
 use floodline_record::UpdateId;
 
@@ -6,15 +6,17 @@ use floodline_record::UpdateId;
 const MAX_LISTED: usize = 1 << 12;
 
 #[derive(Default)]
-pub struct Arrivals(Option<Vec<UpdateId>>);
+pub struct ChangedBodies(Option<Vec<UpdateId>>);
 
-impl Arrivals {
+impl ChangedBodies {
     pub fn note(&mut self, id: UpdateId) {
         self.0.take_if(|listed| listed.len() == MAX_LISTED);
-        self.0.iter_mut().for_each(|listed| listed.push(id));
+        if let Some(listed) = self.0.as_mut().filter(|listed| listed.last() != Some(&id)) {
+            listed.push(id);
+        }
     }
 
-    /// Nothing if any body may have come, as at the first call.
+    /// Nothing if any body may have come or gone, as at the first call.
     pub fn take(&mut self) -> Option<Vec<UpdateId>> {
         self.0.replace(Vec::new())
     }
