@@ -189,7 +189,7 @@ mod tests {
     fn a_thousand_digests_cost_one_reading_of_the_items_and_one_decoding_of_each_segment() {
         let (mut log, mut disk) = (Log::default(), MemoryDisk::new(1 << 24));
         let ids = Vec::from_iter((0..1000).map(|n| UpdateId { writer: writer(2 + n % 10), seq: 1 + n / 10 }));
-        for segment in ids.chunks(20) {
+        for segment in ids.chunks(10) {
             let stream = Stream(writer(1));
             segment.iter().for_each(|&id| _ = place(&mut log, &mut disk, (stream, Default::default()), create(id)));
             log.seal(&mut disk, Position { stream, n: u32::MAX });
@@ -198,13 +198,13 @@ mod tests {
         let in_disorder = || (0..1000).map(|n| ids[n * 37 % 1000]);
         let look_up = || in_disorder().for_each(|id| assert_eq!(log.digest_of(&disk, id), Some(digest(id))));
         let ((), first) = meter::counting(look_up);
-        assert_eq!([first[Work::RowScanned], first[Work::Decoding]], [50, 1000]);
+        assert_eq!([first[Work::RowScanned], first[Work::Decoding]], [100, 1000]);
 
         log.trim_outlines(&disk);
         let ((), again) = meter::counting(look_up);
         assert_eq!([again[Work::RowScanned], again[Work::RowRead], again[Work::Decoding]], [0; 3]);
 
         let (positions, one) = meter::counting(|| log.positions_of(&disk, &[ids[0]].into()));
-        assert_eq!((positions.len(), one[Work::RowScanned], one[Work::Decoding]), (1, 0, 20));
+        assert_eq!((positions.len(), one[Work::RowScanned], one[Work::Decoding]), (1, 0, 10));
     }
 }
