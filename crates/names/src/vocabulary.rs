@@ -83,6 +83,18 @@ fn sift<I: Iterator<Item = bool>>(all: Range<usize>, test: impl Fn(Range<usize>)
     }
 }
 
+/// Doubling would leave a third of a vocabulary's memory unused.
+fn reserve<T>(list: &mut Vec<T>, more: usize) {
+    if list.len() + more > list.capacity() {
+        list.reserve_exact(more + 2 + list.len() / 8);
+    }
+}
+
+fn push<T>(list: &mut Vec<T>, entry: T) {
+    reserve(list, 1);
+    list.push(entry);
+}
+
 fn tagged_words(text: &[u8]) -> impl Iterator<Item = (&[u8], Writing)> {
     let words = text.split_inclusive(|byte| !byte.is_ascii_alphanumeric()).filter_map(<[u8]>::split_last);
     words.filter(|(_, word)| !word.is_empty()).map(move |(&tag, word)| (word, tagged(tag)))
@@ -117,9 +129,10 @@ impl Vocabulary {
         let key = key_of(word) | writing as u64;
         if self.known.find(spread(&key), |&known| known == key).is_none() {
             self.known.insert_unique(spread(&key), key, spread);
-            self.outlines[writing as usize].push((self.ends.len() as u32, Outline::of(word)));
+            self.make_room(word);
+            push(&mut self.outlines[writing as usize], (self.ends.len() as u32, Outline::of(word)));
             if let Some(&beginning) = word.first_chunk() {
-                self.by_beginning.entry(beginning).or_default().push(self.ends.len() as u32);
+                push(self.by_beginning.entry(beginning).or_default(), self.ends.len() as u32);
             }
             self.text.extend(word);
             self.ends.push(self.text.len() as u32);
@@ -128,10 +141,18 @@ impl Vocabulary {
             self.letters[0].push(letters as u32);
             self.letters[1].push((letters >> 32) as u32);
             let by_families = self.by_families.entry(consonant_families(&heard)).or_default();
-            by_families.push((self.sounds.len() as u32, SoundSet::of(&heard, script_of(word))));
+            push(by_families, (self.sounds.len() as u32, SoundSet::of(&heard, script_of(word))));
             self.sounds.push(sound(word));
             self.first_sounds.push(fingerprint(heard.first_chunk()));
         }
+    }
+
+    /// In each of the lists that have every word.
+    fn make_room(&mut self, word: &[u8]) {
+        let [low, high] = &mut self.letters;
+        [&mut self.ends, low, high, &mut self.sounds].into_iter().for_each(|list| reserve(list, 1));
+        reserve(&mut self.first_sounds, 1);
+        reserve(&mut self.text, word.len() + 1);
     }
 
     pub fn learn_text(&mut self, text: &[u8]) {
@@ -159,6 +180,7 @@ impl Vocabulary {
             let (word, writing) = (old.word(at), old.writing(at));
             let key = key_of(word) | writing as u64;
             self.known.insert_unique(spread(&key), key, spread);
+            self.make_room(word);
             moved_to[at] = Some(self.ends.len() as u32);
             self.text.extend(word);
             self.ends.push(self.text.len() as u32);

@@ -73,8 +73,12 @@ impl<'a> Island<'a> {
                 self.schedule(label.due - Time(1), slot, Due::GiveUp(id));
             }
         }
-        if let Some(next) = self.stations[slot].people.cues.front().filter(|_| any) {
-            self.schedule(next.t, slot, Due::Events);
+        let cues = &mut self.stations[slot].people.cues;
+        if cues.len() < cues.capacity() / 2 {
+            cues.shrink_to_fit();
+        }
+        if let Some(next) = cues.front().filter(|_| any).map(|next| next.t) {
+            self.schedule(next, slot, Due::Events);
         }
     }
 

@@ -235,7 +235,7 @@ impl Disk for SimDisk {
         match state.image.cell(table, &Key::new(key))? {
             Cell::Value(value) => {
                 count(Work::RowByte, value.len());
-                return Some(value.to_vec());
+                return Some(value.bytes().into_owned());
             }
             Cell::Deleted => {}
             Cell::Damaged => state.found_damaged = true,
@@ -252,7 +252,7 @@ impl Disk for SimDisk {
         };
         let go_on = |(key, cell): (&Key, &Cell)| {
             state.found_damaged |= matches!(cell, Cell::Damaged);
-            !matches!(cell, Cell::Value(value) if !visit(key, value))
+            !matches!(cell, Cell::Value(value) if !visit(key, &value.bytes()))
         };
         // Only shelters have a base, and every device scrubs thousands of rows each half hour.
         match state.image.base[table as usize].is_empty() {
@@ -268,9 +268,13 @@ impl Disk for SimDisk {
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
         count_row(Work::RowWritten, value.len());
-        // Each device's own bookkeeping is like no other's, and changes all the time.
-        let is_private = matches!(table, Table::State | Table::Outbox | Table::Cache | Table::CacheJournal);
-        self.change(table, key, Cell::Value(if is_private { value.into() } else { self.values.share(value) }));
+        let value = match table {
+            // Each device's own bookkeeping is like no other's, and changes all the time.
+            Table::State | Table::Outbox | Table::Cache | Table::CacheJournal => value.into(),
+            Table::Records => self.values.share_dated(value),
+            _ => self.values.share(value),
+        };
+        self.change(table, key, Cell::Value(value));
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) {
@@ -293,13 +297,12 @@ impl Disk for SimDisk {
         let new_rows = changed.iter().filter(|(.., old)| old.is_none());
         state.writes += new_rows.filter(|(table, ..)| matches!(table, Table::Loose | Table::Waiting)).count();
         if state.observer.is_some() || state.digest.is_some() {
-            let rows = changed.iter().map(|(table, key, _)| {
-                let value = state.image.cell(*table, key).and_then(|cell| match cell {
-                    Cell::Value(value) => Some(&**value),
-                    _ => None,
-                });
-                RowChange { table: *table, key, value }
-            });
+            let values = Vec::from_iter(changed.iter().map(|(table, key, _)| match state.image.cell(*table, key) {
+                Some(Cell::Value(value)) => Some(value.bytes()),
+                _ => None,
+            }));
+            let rows = changed.iter().zip(&values);
+            let rows = rows.map(|((table, key, _), value)| RowChange { table: *table, key, value: value.as_deref() });
             let rows: Vec<_> = rows.collect();
             if let Some((observer, device)) = &state.observer {
                 observer.observe(state.now, *device, Happening::Commit { rows: &rows, bytes: state.image.used });
