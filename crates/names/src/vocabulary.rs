@@ -83,6 +83,18 @@ fn sift<I: Iterator<Item = bool>>(all: Range<usize>, test: impl Fn(Range<usize>)
     }
 }
 
+/// Doubling would leave a third of a vocabulary's memory unused.
+fn reserve<T>(list: &mut Vec<T>, more: usize) {
+    if list.len() + more > list.capacity() {
+        list.reserve_exact(more + 2 + list.len() / 8);
+    }
+}
+
+fn push<T>(list: &mut Vec<T>, entry: T) {
+    reserve(list, 1);
+    list.push(entry);
+}
+
 fn tagged_words(text: &[u8]) -> impl Iterator<Item = (&[u8], Writing)> {
     let words = text.split_inclusive(|byte| !byte.is_ascii_alphanumeric()).filter_map(<[u8]>::split_last);
     words.filter(|(_, word)| !word.is_empty()).map(move |(&tag, word)| (word, tagged(tag)))
@@ -117,9 +129,10 @@ impl Vocabulary {
         let key = key_of(word) | writing as u64;
         if self.known.find(spread(&key), |&known| known == key).is_none() {
             self.known.insert_unique(spread(&key), key, spread);
-            self.outlines[writing as usize].push((self.ends.len() as u32, Outline::of(word)));
+            self.make_room(word);
+            push(&mut self.outlines[writing as usize], (self.ends.len() as u32, Outline::of(word)));
             if let Some(&beginning) = word.first_chunk() {
-                self.by_beginning.entry(beginning).or_default().push(self.ends.len() as u32);
+                push(self.by_beginning.entry(beginning).or_default(), self.ends.len() as u32);
             }
             self.text.extend(word);
             self.ends.push(self.text.len() as u32);
@@ -128,10 +141,18 @@ impl Vocabulary {
             self.letters[0].push(letters as u32);
             self.letters[1].push((letters >> 32) as u32);
             let by_families = self.by_families.entry(consonant_families(&heard)).or_default();
-            by_families.push((self.sounds.len() as u32, SoundSet::of(&heard, script_of(word))));
+            push(by_families, (self.sounds.len() as u32, SoundSet::of(&heard, script_of(word))));
             self.sounds.push(sound(word));
             self.first_sounds.push(fingerprint(heard.first_chunk()));
         }
+    }
+
+    /// In each of the lists that have every word.
+    fn make_room(&mut self, word: &[u8]) {
+        let [low, high] = &mut self.letters;
+        [&mut self.ends, low, high, &mut self.sounds].into_iter().for_each(|list| reserve(list, 1));
+        reserve(&mut self.first_sounds, 1);
+        reserve(&mut self.text, word.len() + 1);
     }
 
     pub fn learn_text(&mut self, text: &[u8]) {
@@ -151,9 +172,29 @@ impl Vocabulary {
         self.known.find(spread(&key), |known| known >> 8 == key >> 8).is_some()
     }
 
+    /// A full handheld does this at every pass, so the words that stay are moved, and not learnt again.
     pub fn retain(&mut self, keep: impl Fn(Term) -> bool) {
         let old = std::mem::take(self);
-        tagged_words(&old.text).filter(|(word, _)| keep(term(word))).for_each(|(word, it)| self.learn(word, it));
+        let mut moved_to = vec![None; old.len()];
+        for at in (0..old.len()).filter(|&at| keep(term(old.word(at)))) {
+            let (word, writing) = (old.word(at), old.writing(at));
+            let key = key_of(word) | writing as u64;
+            self.known.insert_unique(spread(&key), key, spread);
+            self.make_room(word);
+            moved_to[at] = Some(self.ends.len() as u32);
+            self.text.extend(word);
+            self.ends.push(self.text.len() as u32);
+            self.text.push(writing.tag());
+            self.letters.iter_mut().zip(&old.letters).for_each(|(half, old)| half.push(old[at]));
+            self.sounds.push(old.sounds[at]);
+            self.first_sounds.push(old.first_sounds[at]);
+        }
+        let stays = |at: &mut u32| moved_to[*at as usize].map(|to| *at = to).is_some();
+        (self.outlines, self.by_families, self.by_beginning) = (old.outlines, old.by_families, old.by_beginning);
+        self.outlines.iter_mut().for_each(|words| words.retain_mut(|(at, _)| stays(at)));
+        self.by_families.values_mut().for_each(|words| words.retain_mut(|(at, _)| stays(at)));
+        self.by_beginning.values_mut().for_each(|words| words.retain_mut(stays));
+        self.by_beginning.retain(|_, words| !words.is_empty());
     }
 
     /// The words that most resemble this one. The word itself is always among them.
@@ -311,5 +352,31 @@ impl Vocabulary {
     fn word(&self, at: usize) -> &[u8] {
         let start = at.checked_sub(1).map_or(0, |before| self.ends[before] + 1);
         &self.text[start as usize..self.ends[at] as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::query::Reach;
+    use crate::spelling::written_words;
+    use crate::spellings::Wanted;
+
+    #[test]
+    fn the_words_that_are_retained_are_found_as_if_no_others_had_been_learnt() {
+        let listed = include_str!("../data/given-names.txt").lines().filter(|line| !line.starts_with('#'));
+        let names =
+            listed.flat_map(|line| line.split([' ', ':'])).chain("محمد Иван राम ويليام Стивен Уильям".split(' '));
+        let (words, keep) = (Vec::from_iter(names.flat_map(written_words)), |term: Term| !term.is_multiple_of(3));
+        let (mut trimmed, mut fresh) = (Vocabulary::default(), Vocabulary::default());
+        words.iter().for_each(|(word, writing)| trimmed.learn(word, *writing));
+        trimmed.retain(keep);
+        words.iter().filter(|(word, _)| keep(term(word))).for_each(|(word, writing)| fresh.learn(word, *writing));
+        assert_eq!(trimmed.text(), fresh.text());
+        for (word, writing) in words.into_iter().rev().step_by(5) {
+            assert_eq!(trimmed.knows(&word), fresh.knows(&word));
+            let wanted = Wanted { word, writing, most: 8, reach: Reach::BySound };
+            assert_eq!(wanted.among(&trimmed), wanted.among(&fresh));
+        }
     }
 }
