@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_context::meter::{self, Work};
-use floodline_context::rows::{Rows, decode, number_in};
+use floodline_context::rows::Rows;
 use floodline_context::version::{HighWaterMarks, Position, VersionVector};
 use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, RecordId, Update, UpdateId};
 
+use super::outlines::Stub;
 use super::{ItemRow, Log, Offset, Overlap, Segment};
 use crate::Lane;
 
@@ -101,22 +102,6 @@ impl TouchedSegments {
     }
 }
 
-/// The first items that have a device's writes beyond `known`.
-fn items_with_writes(disk: &dyn Disk, device: DeviceId, known: &HighWaterMarks, most: usize) -> Vec<Offset> {
-    items_with(disk, |heads| !known.covers(&heads.of(device)), most)
-}
-
-/// The first items whose writers' last updates are wanted.
-fn items_with(disk: &dyn Disk, is_wanted: impl Fn(&HighWaterMarks) -> bool, most: usize) -> Vec<Offset> {
-    let mut offsets = Vec::new();
-    disk.scan(Table::Items, &[], &mut |key, row| {
-        let has_more = decode::<ItemRow>(row).is_some_and(|item_row| is_wanted(&item_row.heads));
-        offsets.extend(has_more.then(|| number_in(key)));
-        offsets.len() < most
-    });
-    offsets
-}
-
 impl Log {
     /// The updates that the log has and `cut` does not, once each and in causal order. Stand-ins have advice.
     /// `cut` must include the floor. Nothing, if one of them may also be below the floor.
@@ -172,7 +157,7 @@ impl Log {
         known: &HighWaterMarks,
     ) -> (BTreeSet<RecordId>, HighWaterMarks) {
         let (mut records, mut through, mut read) = (BTreeSet::new(), HighWaterMarks::default(), 0);
-        for offset in items_with_writes(disk, device, known, MAX_LISTED_ITEMS) {
+        for offset in self.items_with_writes(disk, device, known).into_iter().take(MAX_LISTED_ITEMS) {
             let Some(segment) = self.contents(disk, offset) else { break };
             for update in segment.updates.iter().filter(|it| it.id.writer.device == device && !known.has(it.id)) {
                 records.insert(update.record());
@@ -210,7 +195,7 @@ impl Log {
         known: &HighWaterMarks,
         mut visit: impl FnMut(Position, &Update),
     ) {
-        for offset in items_with_writes(disk, device, known, usize::MAX) {
+        for offset in self.items_with_writes(disk, device, known) {
             let Some(segment) = self.contents(disk, offset) else { continue };
             let is_wanted = |it: &Update| it.id.writer.device == device && !known.has(it.id);
             let writes = segment.camp_positions().zip(&segment.updates).filter(|(_, update)| is_wanted(update));
@@ -219,29 +204,25 @@ impl Log {
         self.close_segment();
     }
 
-    /// Every position of those of these writes that are `wanted`, whoever made them.
-    pub fn positions_of(
-        &self,
-        disk: &dyn Disk,
-        writes: &BTreeSet<UpdateId>,
-        wanted: impl Fn(&Update) -> bool,
-    ) -> Vec<(UpdateId, Lane, Position)> {
-        let mut firsts = BTreeMap::new();
-        for id in writes.iter().filter(|&&id| self.heads().has(id)) {
-            firsts.entry(id.writer).or_insert(*id);
-        }
-        let mut positions = Vec::new();
-        let has_any = |heads: &HighWaterMarks| firsts.values().any(|&first| heads.has(first));
-        // Each segment is opened once, however many of the writers it has.
-        for offset in if firsts.is_empty() { Vec::new() } else { items_with(disk, has_any, usize::MAX) } {
-            let Some(segment) = self.contents(disk, offset) else { continue };
-            let found =
-                segment.camp_positions().zip(&segment.updates).filter(|(_, it)| writes.contains(&it.id) && wanted(it));
-            positions.extend(found.map(|(position, update)| (update.id, Lane::of(update), position)));
+    /// Every position of these writes, whoever made them.
+    pub fn positions_of(&self, disk: &dyn Disk, writes: &BTreeSet<UpdateId>) -> Vec<(UpdateId, Lane, Position)> {
+        let stubs = self.stubs_of(disk, writes.iter().copied().filter(|&id| self.heads().has(id)));
+        stubs.into_iter().map(|(position, stub)| (stub.id, stub.lane, position)).collect()
+    }
+
+    /// Every position of these writes, which must be in order, by device and then in the order of the log.
+    pub fn stubs_of(&self, disk: &dyn Disk, writes: impl IntoIterator<Item = UpdateId>) -> Vec<(Position, Stub)> {
+        let writes = Vec::from_iter(writes.into_iter().filter(|&id| self.writers.may_have(id)));
+        let mut found = Vec::new();
+        // Each segment is opened once, however many of the writes it has.
+        for offset in self.items_with_any(disk, &writes) {
+            self.visit_item(disk, offset, |position, stub| {
+                found.extend(writes.binary_search(&stub.id).is_ok().then_some((position, stub)));
+            });
         }
         self.close_segment();
-        positions.sort_by_key(|(id, ..)| id.writer.device);
-        positions
+        found.sort_by_key(|(_, stub)| stub.id.writer.device);
+        found
     }
 
     /// The updates that the log has had, and may no longer be able to read back.
@@ -358,7 +339,7 @@ impl Log {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use floodline_context::version::{Position, Stream};
     use floodline_disk::MemoryDisk;
     use floodline_record::{Kind, Target, Timestamp, UpdateId, Writer};
@@ -378,8 +359,17 @@ mod tests {
     }
 
     fn add(log: &mut Log, disk: &mut dyn Disk, stream: Stream, id: UpdateId, target: Target) -> Position {
-        let (position, secret) = (Position { stream, n: log.vector().get(stream) + 1 }, [0; 32].into());
         let update = Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: None };
+        place(log, disk, (stream, VersionVector::default()), update)
+    }
+
+    pub fn place(
+        log: &mut Log,
+        disk: &mut dyn Disk,
+        (stream, after_these): (Stream, VersionVector),
+        update: Update,
+    ) -> Position {
+        let (position, secret) = (Position { stream, n: log.vector().get(stream) + 1 }, [0; 32].into());
         let (needs, witnesses, seen, after) = Default::default();
         let handed = Handed {
             write: Write::sign(&secret, PreviousHash::default(), update, None),
@@ -388,7 +378,7 @@ mod tests {
             seen,
             after,
         };
-        let mut entry = Entry::sign(&secret, Chain::default(), position, VersionVector::default(), handed);
+        let mut entry = Entry::sign(&secret, Chain::default(), position, after_these, handed);
         entry.proof.before =
             log.entry(disk, Position { n: position.n - 1, ..position }).map_or(Chain::default(), |it| it.head());
         log.add_entry(disk, &entry, false, None).unwrap();

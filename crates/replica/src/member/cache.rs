@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_names::{Likeness, Mention, NameList};
-use floodline_record::{Action, Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
+use floodline_record::{Action, Body, DeviceId, Origin, Record, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use super::leases::Leases;
@@ -75,6 +75,8 @@ pub(crate) struct Cache {
     device: DeviceId,
     pub cut: Cut,
     kept: BTreeMap<RecordId, Pinning>,
+    /// The hub that a simulator has found to watch these, since they last changed. See `hub/watching.rs`.
+    pub found_watched: Cell<Option<DeviceId>>,
     pub(super) leases: Leases,
     unfolded: BTreeMap<RecordId, Vec<Arc<Update>>>,
     /// Records whose bodies may include some that are no longer needed.
@@ -117,6 +119,7 @@ impl Cache {
             device,
             cut,
             kept: BTreeMap::new(),
+            found_watched: Cell::new(None),
             leases: Leases::open(disk),
             unfolded: BTreeMap::new(),
             unswept: BTreeSet::new(),
@@ -222,8 +225,18 @@ impl Cache {
 
     /// The records that those kept for good are about, and of which there is no copy here.
     pub fn missing_subjects(&self, disk: &dyn Disk) -> BTreeSet<RecordId> {
-        let subjects = self.records().filter(|&id| self.keeps(id)).filter_map(|id| self.get(disk, id)?.subject());
+        let subjects = self.records().filter(|&id| self.keeps(id)).filter_map(|id| self.subject_of(disk, id));
         subjects.filter(|subject| !self.kept.contains_key(subject)).collect()
+    }
+
+    /// A row begins with its record's origin, so the fields need not be decoded, unless the journal may have a create.
+    fn subject_of(&self, disk: &dyn Disk, id: RecordId) -> Option<RecordId> {
+        let row = disk.get(Table::Cache, &id.to_key())?;
+        let may_change = self.unfolded.get(&id).into_iter().flatten().any(|update| update.origin().is_some());
+        match postcard::take_from_bytes::<(Pinning, Option<Origin>)>(&row) {
+            Ok(((_, origin @ Some(_)), _)) if !may_change => Record { origin, ..Record::default() }.subject(),
+            _ => self.get(disk, id)?.subject(),
+        }
     }
 
     pub fn subscription(&self) -> Subscribe {
@@ -265,7 +278,9 @@ impl Cache {
         let row = encode(&(pinning, record));
         self.whole_trails.get_mut().clear();
         disk.put(Table::Cache, &id.to_key(), &row);
-        let was_own = self.kept.insert(id, pinning).is_some_and(|old| old != Pinning::Lent);
+        let before = self.kept.insert(id, pinning);
+        self.found_watched.get_mut().take_if(|_| before != Some(pinning));
+        let was_own = before.is_some_and(|old| old != Pinning::Lent);
         if was_own && pinning.follows() && record.origin.is_some() {
             blind_edits::forget(disk, id);
         }
@@ -300,6 +315,7 @@ impl Cache {
         self.whole_trails.get_mut().clear();
         for &id in &records {
             self.kept.remove(&id);
+            self.found_watched.take();
             disk.delete(Table::Cache, &id.to_key());
             Self::drop_bodies(disk, id);
         }
