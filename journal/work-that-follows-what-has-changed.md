@@ -39,7 +39,7 @@ None of these changes is meant to alter what a device sends or stores.
 
 One mistake was caught by the test that compares the index with a full reading. A segment takes the offset of its first entry, so a repeat in it can come before the item that has the original. The first item that reaches an update therefore does not end the search if the update is a repeat there.
 
-We chose an index in memory over a row for each digest. A row would cost every device a write for each update that has a text, and most devices never look one up. The index is built at the first lookup, and takes 12 bytes for each writer of each item.
+We chose an index in memory over a row for each digest. A row would cost every device a write for each update that has a text, and most devices never look one up. The index is built at the first lookup, and takes about 3 bytes for each writer of each item. Its first form took 12, which came to 970 MB in the full storm.
 
 ## Memory
 

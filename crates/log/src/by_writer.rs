@@ -14,18 +14,56 @@ use floodline_record::{DeviceId, UpdateId, Writer};
 
 use super::{ItemRow, Log, Offset};
 
-/// One item's last update by one writer.
-#[derive(Clone, Copy)]
-#[repr(C, packed(4))]
-struct Last {
-    offset: Offset,
-    seq: u32,
+/// For one writer, each item's offset and the number of its last update there, in the order of the log. Each is kept as
+/// two varints, by how much they exceed the pair before, which takes about three bytes.
+#[derive(Default)]
+struct Lasts {
+    steps: Vec<u8>,
+    end: (Offset, u32),
+}
+
+impl Lasts {
+    fn iter(&self) -> impl Iterator<Item = (Offset, u32)> + '_ {
+        let (mut steps, mut offset, mut seq) = (&self.steps[..], 0, 0_u32);
+        std::iter::from_fn(move || {
+            let step: (Offset, u32);
+            (step, steps) = postcard::take_from_bytes(steps).ok()?;
+            (offset, seq) = (offset + step.0, seq.wrapping_add(step.1));
+            meter::count(Work::Item, 1);
+            Some((offset, seq))
+        })
+    }
+
+    fn push(&mut self, (offset, seq): (Offset, u32)) {
+        let ((last_offset, last_seq), mut buffer) = (std::mem::replace(&mut self.end, (offset, seq)), [0; 16]);
+        let step = (offset - last_offset, seq.wrapping_sub(last_seq));
+        let step = postcard::to_slice(&step, &mut buffer).expect("two varints fit");
+        if self.steps.len() + step.len() > self.steps.capacity() {
+            self.steps.reserve_exact(step.len() + self.steps.len() / 8);
+        }
+        self.steps.extend_from_slice(step);
+    }
+
+    /// Adds an item in place of those at the `replaced` offsets, which are in order.
+    fn insert(&mut self, last: (Offset, u32), replaced: &[Offset]) {
+        if self.steps.is_empty() || self.end.0 < last.0 {
+            return self.push(last);
+        }
+        let old = std::mem::take(self);
+        let mut kept = old.iter().filter(|(offset, _)| replaced.binary_search(offset).is_err()).peekable();
+        self.steps.reserve_exact(old.steps.len());
+        while let Some(earlier) = kept.next_if(|&(offset, _)| offset < last.0) {
+            self.push(earlier);
+        }
+        [last].into_iter().chain(kept).for_each(|later| self.push(later));
+        self.steps.shrink_to_fit();
+    }
 }
 
 #[derive(Default)]
 pub(super) struct ByWriter {
-    /// Each list is in the order of the log. It may still name items that the log has let go of.
-    lasts: BTreeMap<Writer, Vec<Last>>,
+    /// A list may still name items that the log has let go of.
+    lasts: BTreeMap<Writer, Lasts>,
     /// The items that have positions which the log had had already, as when a hub's keepers seal for it.
     overlapping: BTreeSet<Offset>,
     /// The items that gave an update another position.
@@ -38,39 +76,24 @@ impl ByWriter {
     fn read(disk: &dyn Disk) -> Self {
         let mut index = Self::default();
         disk.scan(Table::Items, &[], &mut |key, row| {
-            decode(row).inspect(|item_row| index.add(number_in(key), item_row));
+            decode(row).inspect(|item_row| index.add(number_in(key), item_row, &[]));
             true
         });
-        index.lasts.values_mut().for_each(Vec::shrink_to_fit);
         index
     }
 
-    pub fn add(&mut self, offset: Offset, ItemRow { item, heads, overlap, .. }: &ItemRow) {
+    /// A segment that has just been sealed `replaces` the loose entries at some offsets, and takes the first of them.
+    pub fn add(&mut self, offset: Offset, ItemRow { item, heads, overlap, .. }: &ItemRow, replaces: &[Offset]) {
         for (writer, seq) in heads.iter() {
-            let lasts = self.lasts.entry(writer).or_default();
-            if lasts.len() == lasts.capacity() {
-                lasts.reserve_exact(1 + lasts.len() / 8);
-            }
-            lasts.insert(lasts.partition_point(|last| { last.offset } < offset), Last { offset, seq });
+            self.lasts.entry(writer).or_default().insert((offset, seq), replaces);
         }
         let has_known = overlap.0.as_ref().is_some_and(|overlap| !overlap.known.is_empty());
         self.overlapping.extend((has_known || item.new_from > item.span.first).then_some(offset));
         self.repeats.extend(item.repeats.iter().map(|&(_, id)| (id, offset)));
     }
 
-    /// The loose entries at these offsets, which are in order, have become one segment at the first of them.
-    pub fn seal(&mut self, offsets: &[Offset], segment: &ItemRow) {
-        for (writer, _) in segment.heads.iter() {
-            let lasts = self.lasts.entry(writer).or_default();
-            let from = lasts.partition_point(|last| { last.offset } < offsets[0]);
-            lasts.extract_if(from.., |last| offsets.binary_search(&{ last.offset }).is_ok()).for_each(drop);
-        }
-        self.add(offsets[0], segment);
-    }
-
     fn of(&self, writer: Writer) -> impl Iterator<Item = (Offset, u32)> + '_ {
-        let lasts = self.lasts.get(&writer).into_iter().flatten().inspect(|_| meter::count(Work::Item, 1));
-        lasts.map(|&Last { offset, seq }| (offset, seq))
+        self.lasts.get(&writer).into_iter().flat_map(Lasts::iter)
     }
 }
 

@@ -248,7 +248,7 @@ impl Log {
 
     fn remember(&mut self, offset: Offset, item_row: ItemRow) {
         if let Some(index) = self.by_writer.get_mut() {
-            index.add(offset, &item_row);
+            index.add(offset, &item_row, &[]);
         }
         if let Some(cut) = item_row.cut() {
             let is_followed = |stream| self.vector.get(stream) > 0 || self.needed_through_cuts.contains(&stream);
@@ -555,7 +555,7 @@ impl Log {
         self.outline(disk, offsets[0], entries.iter().map(|entry| &entry.write.update));
         disk.save(Table::Items, &offsets[0].to_be_bytes(), &item_row);
         if let Some(index) = self.by_writer.get_mut() {
-            index.seal(offsets, &item_row);
+            index.add(offsets[0], &item_row, offsets);
         }
         self.by_end.insert(Position { stream: item_row.item.span.stream, n: item_row.item.span.last }, offsets[0]);
         self.items.insert(offsets[0], item_row.item);

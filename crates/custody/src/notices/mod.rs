@@ -413,13 +413,6 @@ impl GossipState {
         self.audiences.get(&(Topic::Asks, asker)).into_iter().flat_map(move |it| it.receipts_wanted_in(district))
     }
 
-    /// The bodies that a device asks for only to complete its records.
-    pub fn unhurried_asks(&self, asker: DeviceId) -> BTreeSet<UpdateId> {
-        let (terms, bodies) =
-            (self.terms_of_asks(asker), self.asks().get(&asker).into_iter().flat_map(|it| &it.bodies));
-        bodies.enumerate().filter(|&(index, _)| terms.is_unhurried(index)).map(|(_, &id)| id).collect()
-    }
-
     /// Whether the author has taken back this version of a receipt. The low bits of a version are random.
     pub fn is_retracted(&self, (topic, author): NoticeKey, version: u64) -> bool {
         matches!(topic, Topic::Holdings(volume) if version >> 16 < self.version((Topic::Retracted(volume), author)) >> 16)

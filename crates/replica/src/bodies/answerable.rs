@@ -4,13 +4,14 @@
 //! version of the asker's notice, and is then told of the bodies that come and go.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use floodline_disk::Disk;
 use floodline_record::{DeviceId, UpdateId};
 
 use super::answers::is_worth_answering;
 use super::{Answers, BodyStore};
-use crate::gossip::state::{GossipState, Topic};
+use crate::gossip::state::{Asks, GossipState};
 use crate::link::message::Load;
 use crate::membership::Membership;
 
@@ -19,7 +20,7 @@ const TYPICAL_BODY_BYTES: u32 = 1500;
 
 /// One version of one device's asks, in the notice's order, each with its body's size if that is here.
 struct Asked {
-    version: u64,
+    asks: Arc<Asks>,
     bodies: Vec<(UpdateId, Option<u32>)>,
 }
 
@@ -40,7 +41,10 @@ impl Answerable {
         answers: &mut Answers,
     ) {
         let changes = body_store.changed_bodies.take().zip(answers.changed_bodies.take());
-        self.0.retain(|&asker, it| changes.is_some() && it.version == gossip.version((Topic::Asks, asker)));
+        let is_latest = |asker: &DeviceId, asks: &Arc<Asks>| {
+            gossip.asks().get(asker).is_some_and(|latest| Arc::ptr_eq(latest, asks))
+        };
+        self.0.retain(|asker, it| changes.is_some() && is_latest(asker, &it.asks));
         for id in changes.into_iter().flat_map(|(held, answered)| held.into_iter().chain(answered)) {
             for asker in gossip.askers_of(id) {
                 if let Some(Asked { bodies, .. }) = self.0.get_mut(&asker)
@@ -52,7 +56,7 @@ impl Answerable {
         }
         for (&asker, asks) in gossip.asks().iter().filter(|(_, asks)| !asks.bodies.is_empty()) {
             self.0.entry(asker).or_insert_with(|| Asked {
-                version: gossip.version((Topic::Asks, asker)),
+                asks: asks.clone(),
                 bodies: asks.bodies.iter().map(|&id| (id, bytes_here(disk, body_store, answers, id))).collect(),
             });
         }

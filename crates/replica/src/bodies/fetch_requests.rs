@@ -71,6 +71,9 @@ pub(crate) struct FetchRequests {
     /// When the notice was last published, and what somebody was waiting for then.
     #[serde(skip)]
     published: Option<(Millis, Asks)>,
+    /// The bodies of those records that the last review found in the hold. Reading one again would mean opening its bundle.
+    #[serde(skip)]
+    read_in_hold: BTreeMap<UpdateId, Digest>,
     #[serde(skip)]
     ledger: FetchLedger,
     #[serde(skip)]
@@ -336,6 +339,7 @@ impl FetchRequests {
     pub(super) fn review(&mut self, held: BodyReader, role: Role, now: Millis) -> Reviewed {
         let (mut reviewed, mut awaited, mut unhurried) = (Reviewed::default(), Vec::new(), Vec::new());
         self.rotate(held, now);
+        let read_before = std::mem::take(&mut self.read_in_hold);
         self.refused.0.iter_mut().for_each(|refused| refused.retain(|&(.., when)| now - when < GIVE_UP_AFTER));
         for id in BTreeSet::from_iter(self.whole.keys().chain(&self.completing).copied()) {
             let Some(record) = held.log.index().showable(held.disk, held.log, id) else {
@@ -348,7 +352,12 @@ impl FetchRequests {
             reviewed.needed.extend(lacking.keys());
             let is_carried = |&id: &UpdateId| role != Role::Shelter && !held.answers.has_body(id);
             let carried = Vec::from_iter(lacking.keys().copied().filter(is_carried));
-            lacking.retain(|&id, &mut digest| held.get(id, digest).is_none());
+            lacking.retain(|&id, &mut digest| {
+                let in_hold = held.body_store.has_body(held.disk, id);
+                let is_here = (in_hold && read_before.get(&id) == Some(&digest)) || held.get(id, digest).is_some();
+                self.read_in_hold.extend((is_here && in_hold).then_some((id, digest)));
+                !is_here
+            });
             if lacking.is_empty() && record.origin.is_some() {
                 if carried.is_empty() {
                     self.withdraw_fetch(id);

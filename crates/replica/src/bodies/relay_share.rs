@@ -60,19 +60,22 @@ pub(crate) struct RelayShare {
 }
 
 fn flows(held: BodyReader, gossip: &GossipState, me: DeviceId) -> BTreeMap<Load, (Flow, bool)> {
-    let mut flows = BTreeMap::new();
+    let mut flows = Vec::new();
     let is_heard = |asker| asker == me || is_worth_answering(gossip, held.membership, asker);
-    for (&asker, asks) in gossip.asks().iter().filter(|&(&asker, _)| is_heard(asker)) {
-        let unhurried = gossip.unhurried_asks(asker);
-        let bodies = asks.bodies.iter().map(|&id| (Load::Body(id), unhurried.contains(&id)));
+    let askers = gossip.asks().iter().filter(|(_, asks)| !asks.bodies.is_empty() || !asks.inquiries.is_empty());
+    for (&asker, asks) in askers.filter(|&(&asker, _)| is_heard(asker)) {
+        let terms = gossip.terms_of_asks(asker);
+        let unhurried = (0..asks.bodies.len()).filter(|&index| terms.is_unhurried(index)).count();
+        let bodies = asks.bodies.iter().enumerate().map(|(index, &id)| (Load::Body(id), terms.is_unhurried(index)));
         for (load, is_unhurried) in bodies.chain(asks.inquiries.keys().map(|&it| (Load::Report(asker, it), false))) {
-            let asks = if is_unhurried { unhurried.len() } else { asks.bodies.len() - unhurried.len() };
-            let flow = if asker == me { Flow::Own } else { Flow::Other { is_unhurried, asks, asker } };
-            let (least, _) = flows.entry(load).or_insert_with(|| (flow, held.answers.displaced.contains(&load)));
-            *least = flow.min(*least);
+            let asks = if is_unhurried { unhurried } else { asks.bodies.len() - unhurried };
+            flows.push((load, if asker == me { Flow::Own } else { Flow::Other { is_unhurried, asks, asker } }));
         }
     }
-    flows
+    // Each asker's loads are in order already, which this sort makes use of.
+    flows.sort();
+    flows.dedup_by_key(|(load, _)| *load);
+    flows.into_iter().map(|(load, least)| (load, (least, held.answers.displaced.contains(&load)))).collect()
 }
 
 /// Answers that nobody is waiting for count for more, so that they get less of the room.

@@ -365,9 +365,8 @@ impl Replica {
             is_carrier: self.hub.is_carrier(id),
             departures: self.hub.departures(),
         };
-        for (body_range, manifest) in
-            queue.take_outdated(&self.body_store, relation).filter(|&(at, it)| may_want(at, it))
-        {
+        let outdated = queue.take_outdated(&self.body_store, relation).take_while(|_| !only_reads || is_walker);
+        for (body_range, manifest) in outdated.filter(|&(at, it)| may_want(at, it)) {
             let known_lasting = body_range.lane == Lane::Remains || (manifest.is_lasting && !firms_up);
             let spreads = manifest.spreads(body_range)
                 && (peer.role != Role::Handheld || is_due_at(self.cx.now, &bridged, body_range, manifest));

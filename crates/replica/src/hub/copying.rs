@@ -34,10 +34,6 @@ const SHORTEST_PAUSE: Millis = Millis::seconds(5);
 /// The runs that a member is remembered to have lost. It is far more than a phone makes between two passes.
 const MAX_FORGOTTEN: usize = 1024;
 
-fn verify_whole_or_bare(write: &Write, membership: &Membership) -> Result<(), Fault> {
-    if write.lacks_its_body() { write.verify_summary(membership) } else { write.verify(membership) }
-}
-
 impl Exchanges {
     /// Stops the bulk on this device's links, both ways, except with a vehicle that is only passing.
     fn pause_bulk(&mut self, cx: &mut Context, role: Role, hearing: &Hearing, links: &mut Links, span: Millis) {
@@ -160,7 +156,7 @@ impl Replica {
             }
             Copying::Second(copy) if is_from_hub && from != LOCAL => {
                 let write = &copy.handed.write;
-                verify_whole_or_bare(write, &self.membership)?;
+                self.second_copies.weighed.verify(&copy.handed, &self.membership)?;
                 let what = if copy.rank() == Rank::Third { Use::FreshCopy } else { Use::SecondCopy };
                 self.make_room_for(what, write.bytes());
                 let budget = self.budget();
@@ -175,7 +171,7 @@ impl Replica {
                 self.take_copying(from, Copying::Second(copy))?;
             }
             Copying::Second(mut copy) if self.hub.has_member(from) => {
-                verify_whole_or_bare(&copy.handed.write, &self.membership)?;
+                self.second_copies.weighed.verify(&copy.handed, &self.membership)?;
                 self.make_room_for(Use::FreshCopy, copy.handed.write.bytes());
                 let (id, budget) = (copy.handed.write.update.id, self.budget());
                 let earlier = copy.earlier_holder.take().and_then(|holder| self.hub.link_to(holder));

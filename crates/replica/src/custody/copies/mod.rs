@@ -17,6 +17,7 @@ mod backlog;
 mod full_camp_tests;
 mod relay;
 mod second;
+mod weighed;
 
 use std::collections::BTreeSet;
 

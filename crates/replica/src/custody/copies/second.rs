@@ -8,6 +8,7 @@
 //! If the writer goes missing or loses its disk, the neighbour hands the copy to a vehicle. Otherwise the writer hands
 //! the write over itself. Either way, the neighbour drops its copy only once that is custodied elsewhere.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use floodline_custody::release::Reached;
@@ -15,6 +16,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, MAX_WRITE_BYTES, UpdateId, Writer, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
+use super::weighed::Weighed;
 use crate::Millis;
 use crate::context::Context;
 use crate::custody::holdings::BodyRange;
@@ -93,6 +95,7 @@ pub(crate) struct SecondCopies {
     absent: Waits<Writer>,
     /// The smallest second copy of a text that there has been no room for, or else of a summary.
     refused: Option<CopySize>,
+    pub weighed: Weighed,
 }
 
 /// What a vehicle or a shelter says of a holder's second copies.
@@ -146,6 +149,7 @@ impl SecondCopies {
             total: CopySize::default(),
             absent: Waits::open(disk, "missing writers"),
             refused: None,
+            weighed: Weighed::default(),
         };
         disk.scan(Table::Answers, PREFIX, &mut |found, row| {
             let row = found.starts_with(PREFIX).then(|| decode::<Row>(row)).flatten();
@@ -208,7 +212,8 @@ impl SecondCopies {
     /// Keeps a verified write, with its text if it comes with that. Returns whether there was room.
     pub fn keep(&mut self, disk: &mut dyn Disk, budget: Budget, handed: &Handed) -> bool {
         let is_kept = self.keep_if(disk, handed, |_, size| budget.has_room_for_second_copy(size));
-        let refused = self.refused.into_iter().chain((!is_kept).then(|| Row::of(handed).size()));
+        let size = (!is_kept).then(|| self.weighed.size(handed, || Row::of(handed).size()));
+        let refused = self.refused.into_iter().chain(size);
         self.refused = refused.min_by_key(|size| (size.text == 0, size.summary + size.text));
         is_kept
     }
@@ -227,14 +232,14 @@ impl SecondCopies {
     }
 
     fn keep_if(&mut self, disk: &mut dyn Disk, handed: &Handed, has_room: impl Fn(CopySize, CopySize) -> bool) -> bool {
-        let (id, row) = (handed.write.update.id, Row::of(handed));
-        let size = row.size();
+        let (id, row) = (handed.write.update.id, LazyCell::new(|| Row::of(handed)));
+        let size = self.weighed.size(handed, || row.size());
         if self.rows.get(&id).is_some_and(|kept| kept.text > 0 || size.text == 0) {
             return true;
         }
         let fits = self.rows.len() < MAX_COPIES && has_room(self.total, size);
         if fits {
-            disk.save(Table::Answers, &key(id), &row);
+            disk.save(Table::Answers, &key(id), &*row);
             self.remember(id, size);
         }
         fits
@@ -278,6 +283,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+    use crate::meter::{self, Work};
     use crate::testbed::{Testbed, noise};
 
     const SUMMARY_IS_SAFE: Reached = Reached::Log { has_text: false, is_summary_custodied: true };
@@ -366,6 +372,25 @@ mod tests {
         let (phone, later) = (&bed.devices[0], UpdateId { seq: logged.seq + 1, ..logged });
         let progress = Progress::of(&*phone.cx.disk, &phone.log, false, vec![logged, later], |_| TEXT_IS_CARRIED);
         assert_eq!(progress.0, [(logged, TEXT_IS_CARRIED), (later, Reached::NoLog)].into());
+    }
+
+    #[test]
+    fn a_copy_that_keeps_coming_back_is_verified_and_compressed_once_unless_it_has_been_altered() {
+        let mut bed = Testbed::new(&[Handheld]);
+        let id = bed.create(0, json!({"name": "Ana Ruiz", "text": noise(1, 2000)}));
+        let (phone, mut disk) = (&bed.devices[0], MemoryDisk::new(1000));
+        let (mut handed, mut copies) = (phone.outbox.handed(&*phone.cx.disk, id).unwrap(), SecondCopies::open(&disk));
+        let mut refuse = || {
+            let ((), work) = meter::counting(|| {
+                let budget = Budget::of(&disk);
+                copies.weighed.verify(&handed, &phone.membership).unwrap();
+                assert!(!copies.keep(&mut disk, budget, &handed));
+            });
+            [work[Work::Signature], work[Work::CompressedByte]]
+        };
+        assert!(matches!([refuse(), refuse()], [[1.., 2000..3000], [0, 0]]));
+        handed.write.update.at.0 += 1;
+        assert!(copies.weighed.verify(&handed, &phone.membership).is_err());
     }
 
     #[test]
