@@ -82,3 +82,33 @@ impl Answerable {
         bodies.filter(|(_, bytes)| bytes.is_none()).map(|&(id, _)| id).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Shelter, Truck};
+
+    use super::*;
+    use crate::custody::release::{Grounds, permit};
+    use crate::gossip::state::{Notice, Topic};
+    use crate::link::LOCAL;
+    use crate::meter::{self, Work};
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_thousand_asks_are_looked_up_once_and_then_only_for_the_bodies_that_come_and_go() {
+        let (mut bed, id) = (Testbed::new(&[Truck, Shelter]), |seq| UpdateId { seq, ..UpdateId::default() });
+        let (asker, asks) = (bed.devices[1].me.device, Asks { bodies: (0..1000).map(id).collect(), ..Asks::default() });
+        let notice = Notice::sign(&bed.devices[1].enrolment.secret, (Topic::Asks, asker), 1, &asks);
+        bed.devices[0].take_notice(LOCAL, notice.into()).unwrap();
+        let crate::Replica { cx, gossip, body_store, answers, answerable, .. } = &mut bed.devices[0];
+        let mut look = |disk: &dyn Disk, answers: &mut Answers| {
+            let ((), work) = meter::counting(|| answerable.catch_up(disk, gossip, body_store, answers));
+            (work[Work::RowRead], Vec::from_iter(answerable.found(asker)))
+        };
+        assert_eq!(look(&*cx.disk, answers), (1000, vec![]));
+        answers.put(&mut *cx.disk, Load::Body(id(7)), &[0; 100]);
+        assert_eq!(look(&*cx.disk, answers), (0, vec![(7, id(7), 101)]));
+        answers.remove(&mut *cx.disk, permit(Load::Body(id(7)), Grounds::Cached(Truck)).unwrap());
+        assert_eq!(look(&*cx.disk, answers), (1, vec![]));
+    }
+}

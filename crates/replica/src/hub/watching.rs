@@ -45,3 +45,33 @@ impl Watching<'_> {
         unwatched
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use floodline_record::Record;
+    use serde_json::json;
+
+    use super::*;
+    use crate::Millis;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_cache_that_was_found_to_be_watched_is_compared_again_when_either_side_changes() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        bed.gather();
+        let own = bed.create(1, json!({"name": "Ana Ruiz"}));
+        bed.wait(Millis::minutes(2));
+        let unwatched = |bed: &Testbed| bed.devices[1].watching().find_unwatched(&bed.devices[0].watching(), 9);
+        let link = bed.devices[0].hub.link_to(own.writer.device).unwrap();
+        assert_eq!(unwatched(&bed), None);
+        bed.devices[0].hub.watchers.remove(&(own, link));
+        assert_eq!([unwatched(&bed), unwatched(&bed)], [Some(own); 2]);
+        bed.devices[0].hub.watchers.insert((own, link));
+        assert_eq!(unwatched(&bed), None);
+
+        let (phone, other) = (&mut bed.devices[1], RecordId { seq: own.seq + 1, ..own });
+        phone.cache.keep(&mut *phone.cx.disk, other, Pinning::Exact, &Record::default());
+        assert_eq!(unwatched(&bed), Some(other));
+    }
+}

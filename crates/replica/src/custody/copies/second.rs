@@ -388,7 +388,7 @@ mod tests {
             });
             [work[Work::Signature], work[Work::CompressedByte]]
         };
-        assert!(matches!([refuse(), refuse()], [[1.., 2000..3000], [0, 0]]));
+        assert!(matches!([refuse(), refuse()], [[1..=2, 2000..3000], [0, 0]]));
         handed.write.update.at.0 += 1;
         assert!(copies.weighed.verify(&handed, &phone.membership).is_err());
     }
