@@ -166,7 +166,7 @@ fn a_phone_counts_its_amounts_once_though_its_hub_has_forgotten_their_writers() 
     });
     let phone = &mut bed.devices[PHONE];
     let refresh = crate::link::message::Refresh {
-        updates: phone.outbox.beyond().cloned().map(std::sync::Arc::new).collect(),
+        updates: phone.outbox.beyond().map(std::sync::Arc::new).collect(),
         heads: [(hand_outs[2].writer, hand_outs[2].seq)].into_iter().collect(),
         frontier: phone.cache.cut.frontier.clone(),
         ..Default::default()
@@ -302,6 +302,15 @@ fn ages_after_going_back() -> [Option<serde_json::Value>; 3] {
     leave(&mut bed);
     let phone = &mut bed.devices[PHONE];
     phone.cache.refresh(&mut *phone.cx.disk, refresh);
+    // Further refreshes fill the journal, which is then folded into the records.
+    let journal_bytes = |phone: &crate::Replica| phone.cx.disk.bytes(floodline_disk::Table::CacheJournal);
+    while journal_bytes(phone) < 64 << 10 {
+        let (frontier, witnesses) = (phone.cache.cut.frontier.clone(), phone.cache.cut.witnesses.clone());
+        let empty = crate::link::message::Refresh { frontier, witnesses, ..Default::default() };
+        phone.cache.refresh(&mut *phone.cx.disk, empty);
+    }
+    phone.cache.tidy(&mut *phone.cx.disk, |_| false);
+    assert!(journal_bytes(phone) < 1 << 10);
     bed.restart(PHONE, false);
     bed.edit(other, edited_here, json!({"add": {"age": 5}}));
     bed.wait(Millis::seconds(30));
@@ -312,14 +321,8 @@ fn ages_after_going_back() -> [Option<serde_json::Value>; 3] {
 }
 
 #[test]
-fn a_hub_that_lacks_unshown_news_ends_only_the_leases_that_it_changed() {
-    assert_eq!(ages_after_going_back(), [Some(json!(1)), Some(json!(7)), None]);
-}
-
-#[test]
-#[should_panic(expected = "a record that was just read is unavailable")]
-fn known_bug_a_hub_that_lacks_unshown_news_ends_no_recent_lease() {
-    assert_eq!(ages_after_going_back()[2], Some(json!(3)), "a record that was just read is unavailable");
+fn a_hub_that_lacks_unshown_news_ends_no_recent_lease() {
+    assert_eq!(ages_after_going_back(), [Some(json!(1)), Some(json!(7)), Some(json!(3))]);
 }
 
 #[test]

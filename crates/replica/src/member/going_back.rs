@@ -42,6 +42,21 @@ fn as_of(heads: &HighWaterMarks, id: RecordId, mut copy: Record, missed: &[Updat
     is_within.then_some(copy)
 }
 
+/// A lease without those of the journal's edits that the hub lacks. The hub has all that the device has shown, so it has
+/// shown none of them. Nothing if the hub may have such an edit from a writer that it no longer names.
+fn without_unshown(heads: &HighWaterMarks, cache: &Cache, disk: &dyn Disk, id: RecordId) -> Option<Record> {
+    let mut copy = Cache::folded(disk, id)?;
+    for update in cache.unfolded(id) {
+        if heads.get(update.id.writer) == 0 || update.stands_for().next().is_some() {
+            return None;
+        }
+        if heads.has(update.id) {
+            copy.apply(update);
+        }
+    }
+    Some(copy)
+}
+
 impl Missed {
     /// Call it before the refresh is taken.
     pub(super) fn take(
@@ -69,7 +84,8 @@ impl Missed {
         for id in std::mem::take(&mut refresh.lapsed) {
             let is_exact = matches!(cache.pinning(id), Some(Pinning::Lent | Pinning::Exact));
             let missed = by_record.remove(&id).unwrap_or_default();
-            match cache.get(disk, id).filter(|_| is_exact).and_then(|copy| as_of(&self.heads, id, copy, &missed)) {
+            let at_hub = |copy: Option<Record>| as_of(&self.heads, id, copy.filter(|_| is_exact)?, &missed);
+            match at_hub(cache.get(disk, id)).or_else(|| at_hub(without_unshown(&self.heads, cache, disk, id))) {
                 Some(copy) => {
                     refresh.derived.insert(id);
                     refresh.copies.push((id, copy));

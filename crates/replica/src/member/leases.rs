@@ -57,6 +57,9 @@ struct Lease {
     /// `Leases::saved_renewals` when its renewal was last saved, if that was in this run.
     #[serde(skip)]
     saved_at: Option<u64>,
+    /// How many of the journal's updates to it had come when it was last shown.
+    #[serde(skip)]
+    updates_shown: u32,
 }
 
 #[derive(Default)]
@@ -121,9 +124,10 @@ impl Leases {
     }
 
     /// Says whether that is worth a write of its own.
-    fn renew(&mut self, id: RecordId, now: Millis) -> bool {
+    fn renew(&mut self, id: RecordId, now: Millis, unfolded: usize) -> bool {
         self.clock = now.max(self.clock + Millis(1));
         let Some(lease) = self.leases.get_mut(&id) else { return false };
+        lease.updates_shown = unfolded as u32;
         self.unsaved.insert(id);
         let is_old = std::mem::replace(&mut lease.shown, self.clock).0 / SAVE_EVERY.0 != self.clock.0 / SAVE_EVERY.0;
         let is_due = is_old || lease.saved_at.is_none_or(|at| self.saved_renewals - at >= MAX_OVERTAKEN);
@@ -132,6 +136,16 @@ impl Leases {
             lease.saved_at = Some(self.saved_renewals);
         }
         is_due
+    }
+
+    /// When it was last shown, and with how many of the journal's updates. Nothing unless that was within a term.
+    pub fn last_showing(&self, id: RecordId) -> Option<(Millis, usize)> {
+        let lease = self.leases.get(&id).filter(|lease| self.clock - lease.shown < TERM)?;
+        Some((lease.shown, lease.updates_shown as usize))
+    }
+
+    pub fn note_folded(&mut self, id: RecordId) {
+        self.leases.entry(id).and_modify(|lease| lease.updates_shown = 0);
     }
 
     pub fn latest_first(&self) -> Vec<RecordId> {
@@ -178,7 +192,7 @@ impl Cache {
         let mut met = BTreeSet::new();
         let trails = Vec::from_iter(records.into_iter().map(|id| self.trail_beyond(&*cx.disk, id, &mut met).0));
         for id in trails.into_iter().rev().flatten() {
-            if self.leases.renew(id, cx.now) {
+            if self.leases.renew(id, cx.now, self.unfolded(id).len()) {
                 self.leases.save(&mut *cx.disk);
             }
         }
@@ -309,7 +323,7 @@ impl Cache {
         Self::drop_bodies(&mut *cx.disk, id);
         self.repin(&mut *cx.disk, id, Pinning::Lent);
         // Its subjects are kept for good until it has gone, so their trail has no lease to renew.
-        self.leases.renew(id, cx.now);
+        self.leases.renew(id, cx.now, 0);
         self.leases.save(&mut *cx.disk);
         true
     }
