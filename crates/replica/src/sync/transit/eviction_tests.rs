@@ -10,7 +10,7 @@ use crate::gossip::state::{Content, GossipState, Notice, Topic};
 use crate::membership::Membership;
 use crate::version::{Position, Stream};
 
-const ROOM: TransitRoom = TransitRoom { total: 400, pinned: 400 };
+const ROOM: TransitRoom = TransitRoom { total: 400, pinned: 400, last_resort: 100 };
 
 fn body_range(n: u32) -> BodyRange {
     let stream = Stream(Writer { device: DeviceId(1), incarnation: 0 });
@@ -34,7 +34,7 @@ impl Carrier {
         Self::in_districts(shelters, &[])
     }
 
-    /// Only in a fleet of several districts does a carrier keep an uncustodied segment in memory.
+    /// Only in a fleet of several districts may an uncustodied segment take more than its share of the disk.
     fn on_a_border() -> Self {
         Self::in_districts(3, &["hills", "coast"])
     }
@@ -202,9 +202,9 @@ fn a_segment_that_the_log_has_passed_over_stays_until_a_shelter_has_it() {
 }
 
 #[test]
-fn a_segment_in_memory_stays_until_three_other_devices_have_it() {
+fn a_segment_beyond_its_share_stays_until_three_other_devices_have_it() {
     let mut carrier = Carrier::on_a_border();
-    carrier.transit.allow_in_memory(100);
+    carrier.transit.allow_in_memory(200);
     assert!(carrier.offer_segment(body_range(1).span) && carrier.offer_segment(body_range(2).span));
     assert!(!carrier.offer_segment(body_range(3).span));
     // Receipts for the second do not free the first, of which those shelters may have only the core.
@@ -255,13 +255,14 @@ fn limit_bundles_that_no_peer_ever_accepts_make_way_for_others() {
 }
 
 #[test]
-#[should_panic(expected = "it was only in memory")]
-fn known_bug_a_segment_that_is_larger_than_the_disks_room_outlasts_a_restart() {
+fn a_segment_that_is_larger_than_its_share_crosses_a_border_on_the_disk_or_not_at_all() {
     let mut carrier = Carrier::on_a_border();
     carrier.transit.allow_in_memory(1000);
     let (span, source, logged) = (body_range(1).span, carrier.id(PHONE), VersionVector::default());
     let elsewhere = Elsewhere::new(carrier.id(0), &carrier.membership, &carrier.gossip, &logged);
-    assert!(carrier.transit.put_segment(&mut carrier.cx, (span, &[0xff; 500]), source, &elsewhere, ROOM));
+    assert!(!carrier.transit.put_segment(&mut carrier.cx, (span, &[0xff; 500]), source, &elsewhere, ROOM));
+    let room = TransitRoom { last_resort: 500, ..ROOM };
+    assert!(carrier.transit.put_segment(&mut carrier.cx, (span, &[0xff; 500]), source, &elsewhere, room));
     carrier.review();
     assert!(carrier.transit.segment(&*carrier.cx.disk, span).is_some(), "it was only in memory");
 }

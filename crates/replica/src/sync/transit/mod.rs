@@ -9,7 +9,7 @@
 //! which the device refuses more. The others borrow idle room, and are dropped as soon as anything else needs it.
 //!
 //! A segment can be larger than all the room on a small disk. A segment that does not fit is then carried in memory,
-//! under the same rule.
+//! but only if it is custodied. A pinned copy is always on the disk.
 
 #[cfg(test)]
 mod eviction_tests;
@@ -382,6 +382,10 @@ impl Transit {
             cx.disk.save(Table::Answers, &Key::PeerLogs.bytes(), &self.peers);
             self.review_custody(elsewhere);
         }
+        // A core lacks part of its segment, so it never takes the place of that.
+        if origin.is_some() && self.rows.get(&key).is_some_and(|row| row.origin.is_none()) {
+            return true;
+        }
         let retention = elsewhere.retention_of_segment(span, origin.as_ref(), &self.peers);
         // One large bundle may have taken all the room, and names must still cross.
         let pinned: u64 = self.segments().map(|(span, _)| self.rows[&Key::Segment(span)].pinned_bytes(key)).sum();
@@ -389,14 +393,16 @@ impl Transit {
         let fits = retention != Retention::Pinned
             || pinned + bytes.len() as u64 <= room.pinned / 4
             || self.rows.get(&key).is_some_and(|row| row.in_memory.is_none())
-            || bytes.len() as u64 <= self.room_to_pin(room, 4, |key, row| matches!(key, Key::Segment(_)) && row.is_due);
+            || bytes.len() as u64 <= self.room_to_pin(room, 4, |key, row| matches!(key, Key::Segment(_)) && row.is_due)
+            // News has no other way across a border, and a small disk's share may be less than one segment.
+            || (elsewhere.membership.is_divided() && self.memory_allowance > pinned && bytes.len() as u64 <= room.last_resort);
         if fits {
             self.put(&mut *cx.disk, key, bytes, cx.now);
             self.set_retention(key, retention);
         }
-        // A restart would drop a pinned copy in memory. Only a border, which news has no other way round, is worth that.
-        let may_be_in_memory = retention != Retention::Pinned || elsewhere.membership.is_divided();
-        self.rows.contains_key(&key) || (may_be_in_memory && self.put_in_memory(span, bytes, retention, cx.now))
+        // A restart would drop a pinned copy in memory.
+        self.rows.contains_key(&key)
+            || (retention != Retention::Pinned && self.put_in_memory(span, bytes, retention, cx.now))
     }
 
     /// No receipt comes for another district's cores. But a shelter that has placed a segment keeps all that the segment

@@ -68,7 +68,7 @@ fn segments_go_once_their_peer_has_them_or_has_left_the_route() {
 fn a_bundle_takes_the_room_of_those_that_are_worth_less() {
     let (mut disk, log, mut transit) = (MemoryDisk::new(1 << 20), Log::default(), Transit::default());
     (1..=2).for_each(|n| put_spare(&mut transit, &mut disk, Key::Bundle(body_range(n))));
-    let room = TransitRoom { total: 200, pinned: 0 };
+    let room = TransitRoom { total: 200, pinned: 0, last_resort: 0 };
     let spare = Retention::Spare(released(&[Key::Bundle(body_range(3))])[0]);
     assert!(!transit.has_room_for_bundle(100, 0.5, spare, room));
     transit.note_delivered(body_range(1));

@@ -1,4 +1,3 @@
-# fails: has dropped its Summary, whose firmest holders are
 # The start of the world of `hostile --districts --headquarters --from 77090117`. h4 drops a summary in transit that no shelter has.
 seed 77090117  # ManyLosses
 # [FewShelters, Nothing, BusyCamp, Migration]
