@@ -76,9 +76,13 @@ const MOST_PROMISED: u64 = 38;
 /// would never hear of anything.
 const LEAST_SEGMENTS: u64 = 4;
 const LEAST_NOTICES: u64 = 2;
+/// On a phone of 64 MB, that is about 40,000 names.
+const LEAST_NAMES: u64 = 1;
 /// The percentage that even own writes leave for copies in transit, and the most that those may take of what is unused.
 /// The first is enough for the largest bundle on a disk of 8 MB.
 const TRANSIT: (u64, u64) = (3, 25);
+/// What a sixteenth of a disk in own writes takes in the outbox and the cache together, with what they must leave free.
+pub const OWN_PERCENT: u64 = 18;
 /// A segment is split above 64 KB, unless it is a single update.
 pub const LARGEST_SEGMENT_BYTES: u64 = (64 << 10) + MAX_WRITE_BYTES as u64;
 /// The most that the summaries of unpledged copies may take before no further third copy is kept.
@@ -98,6 +102,8 @@ pub struct TransitRoom {
     pub total: u64,
     /// The part of that which may be pinned, and so cannot be won back for the device's own writes.
     pub pinned: u64,
+    /// What one more pinned segment may take all the same, where news has no other way. It leaves own writes no slack.
+    pub last_resort: u64,
 }
 
 /// The bytes of the two parts of a second copy, or of several.
@@ -171,7 +177,9 @@ impl Budget {
         let beyond = |kept: u64| (self.free + self.pinned).saturating_sub(kept + self.promised + self.owed);
         let least = self.share(TRANSIT.0).min(beyond(self.share(Use::Refresh.leaves())));
         let total = beyond(spares).clamp(least, self.share(TRANSIT.1));
-        TransitRoom { total, pinned: beyond(self.share(Use::Summaries.leaves() - TRANSIT.0)).clamp(least, total) }
+        let pinned = beyond(self.share(Use::Summaries.leaves() - TRANSIT.0)).clamp(least, total);
+        let due = self.share(OWN_PERCENT).saturating_sub(self.outbox).max(self.share(Use::Refresh.leaves()));
+        TransitRoom { total, pinned, last_resort: beyond(due).saturating_sub(self.pinned) }
     }
 
     pub fn after_freeing(self, bytes: u64) -> Self {
@@ -311,6 +319,16 @@ impl Budget {
     pub fn has_room_to_index(&self, bytes: u64) -> bool {
         let percent = if bytes <= SMALL_ROW_BYTES { Use::Summaries.leaves() - 1 } else { Use::Carry.leaves() };
         self.free >= self.share(percent) + bytes
+    }
+
+    /// What a handheld's names keep even when its own writes are refused, once those have had the room that is promised to
+    /// them. It may be its camp's hub, and sightings that no neighbour can find are of little use.
+    pub fn least_names(&self) -> u64 {
+        if self.is_handheld && self.outbox + self.cache >= self.share(OWN_PERCENT) {
+            self.share(LEAST_NAMES)
+        } else {
+            0
+        }
     }
 
     pub fn has_room_for_names(&self) -> bool {

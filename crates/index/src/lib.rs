@@ -415,13 +415,15 @@ impl Index {
             return;
         }
         self.links.trim(disk, bytes / 4, &|disk, id| self.records.may_have(disk, id));
-        // A camp's own records are kept longest, and must still be found. A roster's names mostly come together.
+        // A camp's own people must still be found, even once their records have gone. A roster's names mostly come together.
         let mut last: Option<(RecordId, Option<Record>)> = None;
-        self.names.trim_keeping(disk, bytes, |disk, Mention { record, field, name }| {
+        self.names.trim_keeping(disk, bytes, |disk, Mention { record, field, name }, is_superseded| {
+            if !local(*record) {
+                return false;
+            }
             last.take_if(|(id, _)| id != record);
-            let (_, copy) = last
-                .get_or_insert_with(|| (*record, local(*record).then(|| self.records.get(disk, *record)).flatten()));
-            copy.as_ref().is_some_and(|copy| copy.names_in(field).any(|current| current == *name))
+            let (_, copy) = last.get_or_insert_with(|| (*record, self.records.get(disk, *record)));
+            copy.as_ref().map_or(!is_superseded, |copy| copy.names_in(field).any(|current| current == *name))
         });
     }
 

@@ -132,12 +132,12 @@ impl NameIndex {
     }
 
     /// As `trim`, but a mention that `is_wanted` is added again as if it were new. No more than a quarter of all mentions
-    /// are, so that they cannot push out the latest.
+    /// are, so that they cannot push out the latest. `is_wanted` is also told whether the mention has been superseded.
     pub fn trim_keeping(
         &mut self,
         disk: &mut dyn Disk,
         bytes: u64,
-        mut is_wanted: impl FnMut(&dyn Disk, &Mention) -> bool,
+        mut is_wanted: impl FnMut(&dyn Disk, &Mention, bool) -> bool,
     ) {
         let end = self.pages.end();
         let mut most = (end - self.pages.first()) as usize / 4;
@@ -145,8 +145,11 @@ impl NameIndex {
             let mut kept = Vec::new();
             self.drop_pages(disk, bytes, |disk, pages| {
                 if pages.first() < end {
-                    let wanted = pages.oldest(disk).into_iter().filter(|mention| is_wanted(disk, mention));
-                    kept.extend(wanted.take(most - kept.len()));
+                    let oldest = pages.oldest(disk);
+                    // Every tombstone has been flushed by now.
+                    let superseded = Superseded::default().hides(disk, &Vec::from_iter(&oldest), false);
+                    let wanted = oldest.into_iter().zip(superseded).filter(|it| is_wanted(disk, &it.0, it.1));
+                    kept.extend(wanted.map(|(mention, _)| mention).take(most - kept.len()));
                 }
             });
             if kept.is_empty() {

@@ -96,8 +96,8 @@ impl Replica {
         let (mut last_copies, mut bytes) = (Vec::new(), 0);
         for (id, copy) in refresh.copies.iter().filter(|(id, _)| self.cache.pinning(*id).is_some()) {
             let (last, mut next) = (self.last_copy(*id, copy), copy.clone());
-            let unplaced = self.outbox.beyond().filter(|own| own.record() == *id && !refresh.heads.has(own.id));
-            unplaced.for_each(|own| next.apply(own));
+            let unplaced = self.outbox.beyond_to(*id).filter(|own| !refresh.heads.has(own.id));
+            unplaced.for_each(|own| next.apply(&own));
             let more = last.room_needed(&self.outbox, &self.membership, &next);
             // Writing its own writes again may bring back values that the copy has seen replaced.
             let has_own_writes = self.outbox.writes_to(*id).any(|own| !refresh.heads.has(own));

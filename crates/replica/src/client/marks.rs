@@ -75,16 +75,18 @@ fn may_have_been_renamed(entry: &EntryId, record: &Record) -> bool {
 
 impl LocalView<'_> {
     pub fn links(&self, entries: &[EntryId], answer: Answer) -> Links {
-        let mut own: Vec<_> = self.outbox.beyond().map(Mentions::in_update).collect();
+        let mut own: Vec<_> = self.outbox.beyond().flat_map(|update| Mentions::in_update(&update).links).collect();
         let mut links = match answer {
             Answer::Links(links, _) => links,
             _ => {
-                own.extend(self.cache.records().filter_map(|id| Some(Mentions::in_record(id, &self.own_copy(id)?))));
+                let kept =
+                    self.cache.records().filter_map(|id| Some(Mentions::in_record(id, &self.own_copy(id)?).links));
+                own.extend(kept.flatten());
                 Links { cut_short: true, ..Links::default() }
             }
         };
         let asked: BTreeSet<_> = entries.iter().collect();
-        for (one, other) in own.into_iter().flat_map(|mentions| mentions.links) {
+        for (one, other) in own {
             let pairs = [(one.clone(), other.clone()), (other, one)];
             links
                 .pairs
@@ -98,20 +100,20 @@ impl LocalView<'_> {
             Answer::Marks(marks) => marks,
             _ => Marks { entries: Some(Vec::new()), doubt: Some(Doubt::NoAnswer), ..Marks::default() },
         };
-        for entry in self.outbox.beyond().flat_map(|update| Mentions::in_update(update).marked) {
+        for entry in self.outbox.beyond().flat_map(|update| Mentions::in_update(&update).marked) {
             let copy = self.own_copy(entry.record).unwrap_or_default();
-            let writes = || self.outbox.beyond().filter(|update| update.record() == entry.record);
+            let writes = || self.outbox.beyond_to(entry.record);
             // Only the hub knows the names that were replaced before these writes, and it lists them once it has the mark.
             let is_listed = marks.entries.iter().flatten().chain(&marks.held_back).any(|it| it.entry == entry);
             if self.has_cache()
                 && !is_listed
                 && may_have_been_renamed(&entry, &copy)
                 && !writes().any(|update| update.is_create())
-                && writes().flat_map(Mentions::newly_marked).any(|marked| marked == entry)
+                && writes().any(|update| Mentions::newly_marked(&update).into_iter().any(|marked| marked == entry))
             {
                 marks.doubt.get_or_insert(Doubt::NoAnswer);
             }
-            let written = writes().flat_map(|update| Mentions::in_update(update).names);
+            let written = writes().flat_map(|update| Mentions::in_update(&update).names);
             let names = Mentions::in_record(entry.record, &copy).names.into_iter().chain(written);
             let names = names.filter(|(named, _)| *named == entry).map(|(_, name)| name).collect();
             marks.own.push(MarkedEntry { entry, names });

@@ -261,9 +261,7 @@ impl Replica {
                 Some(Query::Custody { record, writer: self.me.device, known: self.outbox.write_cursor.written.clone() })
             }
             // Every answer follows a refresh, which lets the release take effect at once.
-            &Request::Release(record) if self.outbox.beyond().any(|update| update.record() == record) => {
-                Some(Query::Nothing)
-            }
+            &Request::Release(record) if self.outbox.beyond_to(record).next().is_some() => Some(Query::Nothing),
             &Request::Stage(id) if self.outbox.get(id).is_some_and(|own| self.outbox.is_unplaced(own.number)) => {
                 rewritten::stage_query(&*self.cx.disk, id, self.stranded().stand_in_for(id))
             }
@@ -500,10 +498,15 @@ impl Replica {
             self.stranded().stand_in_for(id)
         });
         let is_at_risk = |number, standing| standing < Standing::Custodied && !rewritten.contains(&number);
-        if self.outbox.writes().any(|own| own.record == record && is_at_risk(own.number, own.standing())) {
+        if self
+            .outbox
+            .writes_to(record)
+            .filter_map(|id| self.outbox.get(id))
+            .any(|own| is_at_risk(own.number, own.standing()))
+        {
             return Err(Refusal::NotCustodied);
         }
-        let uncached = self.outbox.beyond().filter(|update| update.record() == record).last();
+        let uncached = self.outbox.beyond_to(record).last();
         if let Some(last_write) = uncached.filter(|_| self.has_cache()) {
             self.releases.add(&mut *self.cx.disk, record, last_write.id);
             return Ok(Reply::Done);

@@ -68,9 +68,9 @@ fn own_part(me: DeviceId, copy: Option<Record>) -> Option<Record> {
 
 /// The records that this device must add to an answer: those with writes that the hub does not have
 /// yet, and, if the hub does not have every record, all that it keeps.
-fn own_records(cache: &Cache, outbox: &Outbox, scope: Scope) -> BTreeSet<RecordId> {
-    let kept = cache.with_leases().filter(|_| scope != Scope::AllArrived);
-    outbox.beyond().map(|update| update.record()).chain(kept).collect()
+fn own_records<'a>(cache: &'a Cache, outbox: &'a Outbox, scope: Scope) -> impl Iterator<Item = RecordId> {
+    let kept = cache.with_leases().filter(move |_| scope != Scope::AllArrived);
+    outbox.ids_beyond().filter_map(|id| Some(outbox.get(id)?.record)).chain(kept)
 }
 
 pub(super) fn own_body(
@@ -335,24 +335,26 @@ impl Replica {
             _ => (Vec::new(), None, Scope::OwnRecords),
         };
         let own = own_records(&self.cache, &self.outbox, scope)
-            .into_iter()
             .filter(|&id| Some(id) > list.after && next.is_none_or(|next| id <= next));
-        let page: BTreeMap<_, _> =
-            own.map(|id| (id, None)).chain(theirs.into_iter().map(|(id, copy)| (id, Some(copy)))).collect();
+        let mut theirs = BTreeMap::from_iter(theirs);
+        let mut page = Vec::from_iter(own.chain(theirs.keys().copied()));
+        page.sort_unstable();
+        page.dedup();
         let is_of_another_kind =
             |id| self.local().own_copy(id).and_then(|it| it.origin).is_some_and(|it| it.kind != list.kind);
-        let is_withheld = |id, theirs: &Option<Record>| {
+        let is_withheld = |id| {
             self.local().lacks_salvaged_write(id)
-                || (self.withholding().may_be_rolled_back(id) && self.newest_copy(id, theirs.clone()).is_some())
+                || (self.withholding().may_be_rolled_back(id)
+                    && self.newest_copy(id, theirs.get(&id).cloned()).is_some())
         };
-        if page.iter().any(|(&id, theirs)| is_withheld(id, theirs) && !is_of_another_kind(id))
+        if page.iter().any(|&id| is_withheld(id) && !is_of_another_kind(id))
             || (scope == Scope::AllArrived && self.withholding().is_rolled_back())
         {
             // A list has no way to say that it has left a record out.
             return Err(Refusal::CatchingUp);
         }
-        let mut copies = page.into_iter().filter_map(|(id, theirs)| {
-            let (record, of) = self.choose(id, theirs)?;
+        let mut copies = page.into_iter().filter_map(|id| {
+            let (record, of) = self.choose(id, theirs.remove(&id))?;
             (record.origin?.kind == list.kind).then_some((id, record, of))
         });
         let listed: Vec<_> = copies.by_ref().take(list.limit.clamp(1, MAX_RESULTS) as usize).collect();

@@ -19,6 +19,7 @@ use crate::link::message::Load;
 use crate::log::{Entry, Handed, Write};
 use crate::member::{Cache, Pinning};
 use crate::storage::rows::{decode, encode};
+use crate::storage::stored_write::StoredWrite;
 
 /// What is stored in place of a row.
 pub(super) enum Remains {
@@ -47,7 +48,8 @@ fn takes_sent_text(condemned: &Condemned, id: UpdateId, claimed: Option<Update>)
 fn remains_of_copy(condemned: &Condemned, kind: CopyKind, key: &[u8], row: &[u8]) -> Option<Remains> {
     let entomb_handed = |handed: &mut Handed| entomb(condemned, &mut handed.write);
     match kind {
-        CopyKind::OwnWrite | CopyKind::WriteInTransit => rewritten(row, entomb_handed),
+        CopyKind::OwnWrite => StoredWrite::rewritten(row, entomb_handed).map(Remains::Row),
+        CopyKind::WriteInTransit => rewritten(row, entomb_handed),
         CopyKind::SecondCopy => SecondCopies::rewritten(row, entomb_handed).map(Remains::Row),
         CopyKind::WaitingWrite => Waiting::rewritten(row, entomb_handed).map(Remains::Row),
         CopyKind::LooseEntry => rewritten(row, |entry: &mut Entry| entomb(condemned, &mut entry.write)),

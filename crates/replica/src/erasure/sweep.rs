@@ -145,7 +145,7 @@ fn destroy_copies(parts: Holders, condemned: &Condemned) {
 fn drop_unneeded_texts(disk: &mut dyn Disk, cache: &Cache, outbox: &Outbox, condemned: &Condemned, id: RecordId) {
     let Some(mut copy) = cache.get(disk, id) else { return };
     condemned.strip(id, &mut copy);
-    let is_needed = |text: &_| copy.bodies().contains_key(text) || outbox.beyond().any(|own| own.id == *text);
+    let is_needed = |text: &_| copy.bodies().contains_key(text) || outbox.beyond_to(id).any(|own| own.id == *text);
     for text in cache.body_ids(disk, id).into_iter().filter(|text| !is_needed(text)) {
         Cache::drop_body(disk, id, text);
     }

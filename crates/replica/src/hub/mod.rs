@@ -382,6 +382,8 @@ impl Replica {
             (self.membership.is_divided() && !self.log.retains(position.into()))
                 || self.log.cuts().is_of_editions(position.stream)
                 || BodyRange::both(position).iter().any(|&it| self.gossip.holders_of(&self.membership, it).has_firm())
+                // Its members have their own writes still, and would hand them to its successor.
+                || (position.stream == self.stream && self.outbox.are_copied_through(&*self.cx.disk, position))
         };
         for (id, message) in self.hub.take_releasable(self.me.role, &self.log, &self.exchanges, is_pledged_elsewhere) {
             if let Err(fault) = self.hub.deliver(&mut self.cx, &mut self.links, id, message) {

@@ -11,6 +11,7 @@ use crate::hub::Waiting;
 use crate::link::message::Load;
 use crate::log::{Entry, Handed, Sealed};
 use crate::storage::rows::decode;
+use crate::storage::stored_write::StoredWrite;
 use crate::version::Span;
 
 /// Declares the enum together with the list of its variants, so that no walk can leave one out.
@@ -93,7 +94,8 @@ impl CopyKind {
     /// Decodes a row of this kind.
     pub(crate) fn open(self, key: &[u8], row: &[u8]) -> Option<Content> {
         Some(match self {
-            Self::OwnWrite | Self::WriteInTransit => Content::Write(decode(row)?),
+            Self::OwnWrite => Content::Write(Box::new(decode::<StoredWrite>(row)?.0)),
+            Self::WriteInTransit => Content::Write(decode(row)?),
             Self::SecondCopy => Content::Write(Box::new(SecondCopies::decode(row)?)),
             Self::WaitingWrite => Content::Write(Box::new(Waiting::decode(row)?)),
             Self::LooseEntry => Content::Entry(decode(row)?),

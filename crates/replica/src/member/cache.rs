@@ -15,6 +15,7 @@ use super::leases::Leases;
 use super::{Spares, Tail, amounts, blind_edits, replaced_bodies};
 use crate::link::message::{Contents, Refresh, Subscribe};
 use crate::storage::rows::{Rows, encode, number_in};
+use crate::storage::stored_write::StoredBody;
 use crate::version::{HighWaterMarks, Stream, VersionVector};
 
 pub(super) const CUT: &[u8] = b"pocket";
@@ -180,6 +181,7 @@ impl Cache {
 
     fn take_unfolded(&mut self, id: RecordId) -> Vec<Arc<Update>> {
         self.last_read.get_mut().take_if(|merged| merged.id == id);
+        self.leases.note_folded(id);
         self.unfolded.remove(&id).unwrap_or_default()
     }
 
@@ -310,8 +312,7 @@ impl Cache {
     fn supersede(&mut self, disk: &mut dyn Disk, mut replaced: Vec<RecordId>) {
         replaced.retain(|id| self.unfolded.contains_key(id));
         if !replaced.is_empty() {
-            let (frontier, witnesses) = (self.cut.frontier.clone(), self.cut.witnesses.clone());
-            self.write_page(disk, Page { refresh: Refresh { frontier, witnesses, ..Refresh::default() }, replaced });
+            self.write_page(disk, Page { refresh: self.empty_refresh(), replaced });
         }
     }
 
@@ -376,7 +377,7 @@ impl Cache {
     pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
         self.kept.get(&id)?;
         let row = disk.get(Table::Cache, &id.to_key())?;
-        let updates = self.unfolded.get(&id).map_or(&[][..], Vec::as_slice);
+        let updates = self.unfolded(id);
         let (count, (pinning, mut record)) = match self.last_read.take() {
             Some(merged) if merged.id == id && merged.row == row => (merged.count, (merged.pinning, merged.record)),
             _ => (0, disk.decode_row(Table::Cache, &id.to_key(), &row)?),
@@ -414,9 +415,48 @@ impl Cache {
     pub fn tidy(&mut self, disk: &mut dyn Disk, is_beyond: impl Fn(UpdateId) -> bool) {
         // The room to rewrite a large record may not be there later.
         let is_large = Self::room_to_rewrite(disk, self.unfolded.keys().copied()) > 0;
-        if is_large || disk.bytes(Table::CacheJournal) >= MAX_JOURNAL_BYTES.min(disk.capacity() / 128) {
+        let most_bytes = MAX_JOURNAL_BYTES.min(disk.capacity() / 128);
+        if is_large || disk.bytes(Table::CacheJournal) >= most_bytes {
+            let updates = self.take_unshown(if is_large { 0 } else { most_bytes / 4 });
             self.fold(disk, is_beyond);
+            if !updates.is_empty() {
+                self.write_page(
+                    disk,
+                    Page { refresh: Refresh { updates, ..self.empty_refresh() }, replaced: Vec::new() },
+                );
+            }
         }
+    }
+
+    /// Takes out of the journal, up to that many bytes, the edits that the latest leases have had since they were last
+    /// shown. A hub that lacks those edits can then take the cache back without ending the leases.
+    fn take_unshown(&mut self, mut room: u64) -> Vec<Arc<Update>> {
+        let mut unshown = Vec::new();
+        let edited = self.unfolded.keys().filter_map(|&id| Some((self.leases.last_showing(id)?, id)));
+        for ((_, shown), id) in BTreeSet::from_iter(edited).into_iter().rev() {
+            let updates = self.unfolded.get_mut(&id).expect("it has just been listed");
+            let shown = shown.min(updates.len());
+            if let Some(left) = room.checked_sub(updates[shown..].iter().map(|update| cache_bytes(update)).sum()) {
+                unshown.extend(updates.drain(shown..));
+                room = left;
+            }
+        }
+        self.last_read.take();
+        unshown
+    }
+
+    pub(super) fn unfolded(&self, id: RecordId) -> &[Arc<Update>] {
+        self.unfolded.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    /// The record's own row, without what the journal has for it.
+    pub(super) fn folded(disk: &dyn Disk, id: RecordId) -> Option<Record> {
+        disk.load(Table::Cache, &id.to_key()).map(|(_, record): (Pinning, _)| record)
+    }
+
+    /// One that leaves the cut as it is.
+    fn empty_refresh(&self) -> Refresh {
+        Refresh { frontier: self.cut.frontier.clone(), witnesses: self.cut.witnesses.clone(), ..Refresh::default() }
     }
 
     pub fn fold(&mut self, disk: &mut dyn Disk, is_beyond: impl Fn(UpdateId) -> bool) {
@@ -468,8 +508,13 @@ impl Cache {
         disk.save(Table::CacheBodies, &body_key(record, id), body);
     }
 
+    /// For a text that may have been compressed in the outbox, and must take no more room here.
+    pub fn put_compressed_body(disk: &mut dyn Disk, record: RecordId, id: UpdateId, body: &Body) {
+        disk.put(Table::CacheBodies, &body_key(record, id), &StoredBody::compressed_row(body));
+    }
+
     pub fn body(disk: &dyn Disk, record: RecordId, id: UpdateId) -> Option<Body> {
-        disk.load(Table::CacheBodies, &body_key(record, id))
+        disk.load(Table::CacheBodies, &body_key(record, id)).map(|StoredBody(body)| body)
     }
 
     /// Those that it has of some bodies whose records are not known.
@@ -480,7 +525,7 @@ impl Cache {
         if !others.is_empty() {
             for key in disk.keys(Table::CacheBodies, &[]) {
                 let id = others.iter().find(|(_, suffix)| key.ends_with(suffix)).map(|&(id, _)| id);
-                found.extend(id.and_then(|id| Some((id, disk.load(Table::CacheBodies, &key)?))));
+                found.extend(id.and_then(|id| Some((id, disk.load::<StoredBody>(Table::CacheBodies, &key)?.0))));
             }
         }
         found

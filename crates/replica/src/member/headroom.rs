@@ -4,10 +4,8 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId};
 
 use super::{Cache, Pinning};
+use crate::storage::budget::OWN_PERCENT;
 use crate::storage::rows::decode;
-
-/// What a sixteenth of a disk in own writes takes in the outbox and the cache together, with what they must leave free.
-const OWN_PERCENT: u64 = 18;
 
 /// The store keeps at least this much aside, for the old pages that a commit replaces.
 fn large_row_bytes(disk: &dyn Disk) -> u64 {

@@ -43,8 +43,8 @@ impl<'a> LocalView<'a> {
     pub fn with_own_writes(&self, id: RecordId, mut record: Option<Record>) -> Option<Record> {
         let has_create = record.as_ref().is_some_and(|record| record.origin.is_some());
         let pinning = self.cache.pinning(id).filter(|_| !has_create).unwrap_or(Pinning::Exact);
-        for update in self.outbox.beyond().filter(|update| update.record() == id && !self.heads().has(update.id)) {
-            pinning.apply(record.get_or_insert_default(), update);
+        for update in self.outbox.beyond_to(id).filter(|update| !self.heads().has(update.id)) {
+            pinning.apply(record.get_or_insert_default(), &update);
         }
         record
     }

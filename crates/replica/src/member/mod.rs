@@ -1,6 +1,7 @@
 //! A device's own side: its writes, the records that it keeps, and its dealings with its hub.
 
 mod amounts;
+mod beyond;
 pub(crate) mod blind_edits;
 mod cache;
 mod damage;
@@ -126,7 +127,7 @@ impl Replica {
     fn writes_beyond_cut(&self) -> Vec<UpdateId> {
         match self.loss.is_accepted() {
             true => self.outbox.ids_from(Standing::Saved).collect(),
-            false => self.outbox.beyond().map(|update| update.id).collect(),
+            false => self.outbox.ids_beyond().collect(),
         }
     }
 

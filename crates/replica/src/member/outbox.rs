@@ -1,12 +1,15 @@
 //! The outbox: this device's own writes, whole, until they are lasting and firmer holders have them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::borrow::Cow;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::HeldBack;
 use floodline_disk::{Disk, Table};
 use floodline_record::{Body, DeviceId, RecordId, Timestamp, Update, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
+use super::beyond::Beyond;
 use super::parity::Parity;
 use super::{Settled, Spares, cache_bytes};
 use crate::Millis;
@@ -17,7 +20,9 @@ use crate::custody::holdings::Lane;
 use crate::custody::release::{Grounds, permit};
 use crate::link::message::Awaited;
 use crate::log::{Handed, PreviousHash, ShownChain, Write};
+use crate::packed_map::PackedMap;
 use crate::storage::rows::{Rows, number_in};
+use crate::storage::stored_write::StoredWrite;
 use crate::storage::trailing::Trailing;
 use crate::sync::placed::Tellers;
 use crate::version::{HighWaterMarks, Position, VersionVector};
@@ -30,6 +35,8 @@ const WINDOW: usize = 32;
 const WINDOW_BYTES: u64 = 64 << 10;
 /// About the most writers that `Left` names. It goes with every subscription.
 const MAX_LEFT: usize = 48;
+const WRITES_A_PAST: u64 = 64;
+const MAX_COMPRESSED_A_COMMIT: u64 = 1 << 20;
 
 /// What this device has ever written, as far as its disk remembers.
 #[derive(Default, Serialize, Deserialize)]
@@ -68,13 +75,23 @@ impl From<StoredMark> for Mark {
     }
 }
 
+/// A [`StoredMark`] must end its row, so a mark within an [`Own`] is encoded field by field.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Mark")]
+struct PackedMark {
+    position: Option<Position>,
+    standing: Standing,
+    tellers: Tellers,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Own {
     pub number: u64,
     pub record: RecordId,
     pub lane: Lane,
     pub at: Timestamp,
+    #[serde(with = "PackedMark")]
     mark: Mark,
-    seen: Seen,
     /// When it was made, and when it got its position, if that was in this run.
     pub made: Option<Millis>,
     placed: Millis,
@@ -123,23 +140,30 @@ pub(crate) struct Outbox {
     pub backlog: Backlog,
     /// What the present hub last said of the writes that it cannot place yet.
     pub held_back: Option<HeldBack>,
-    writes: BTreeMap<UpdateId, Own>,
+    writes: PackedMap<UpdateId, Own>,
+    /// What they depend on, merged for each run of `WRITES_A_PAST` numbers, with how many of the run are here.
+    pasts: BTreeMap<u64, (u64, Seen)>,
+    /// The edits among those, by record and number. A create's id is its record's.
+    edits: PackedMap<(RecordId, u64), UpdateId>,
     /// Writes whose bodies may be on two disks only, but whose summaries are known to be on three with all their past.
     pub anchored: HighWaterMarks,
-    /// Writes that this device's view of the valley does not include yet, in order. Reads lay them on top.
-    beyond: VecDeque<Update>,
-    /// The room that those will take in the cache.
-    beyond_bytes: u64,
+    beyond: Beyond,
     /// Salvaged writes that the view does not include yet. They are not shown meanwhile.
     salvaged: BTreeMap<UpdateId, Salvaged>,
     /// Those of them that a shelter shows all the same, in order, since it has all that they depend on.
     restored: Vec<Update>,
     /// For the present hub, by number.
-    unsent: BTreeMap<u64, UpdateId>,
+    unsent: PackedMap<u64, UpdateId>,
     /// With their bytes.
     unanswered: BTreeMap<UpdateId, u64>,
     /// The numbers of the writes that no hub is known to have placed, or that must be placed again.
-    unplaced: BTreeSet<u64>,
+    unplaced: PackedMap<u64, ()>,
+    /// The numbers of the writes whose texts have yet to be compressed, if that is ever needed.
+    uncompressed: PackedMap<u64, ()>,
+    /// Some row has been compressed, in this run or before.
+    has_compressed: bool,
+    /// What the rows that have been compressed since the last commit took before.
+    compressed_bytes: u64,
     /// Settled, and in the view, so their rows can go.
     leaving: Vec<UpdateId>,
     left: Left,
@@ -162,24 +186,32 @@ impl Outbox {
         let write_cursor = disk.load(Table::State, WRITE_CURSOR).unwrap_or_default();
         let left = disk.load(Table::State, LEFT).unwrap_or_default();
         let mut outbox = Self { write_cursor, left, parity: Parity::open(disk), ..Self::default() };
-        let mut marks = BTreeMap::new();
-        disk.each(Table::State, MARK, |key, mark: Mark| _ = marks.insert(number_in(key), mark));
-        disk.each(Table::Outbox, &[], |key, Handed { write, after, seen, .. }| {
+        let mut marks = PackedMap::default();
+        disk.each(Table::State, MARK, |key, Mark { position, standing, tellers }| {
+            marks.insert(number_in(key), (position, standing, tellers));
+        });
+        disk.each(Table::Outbox, &[], |key, StoredWrite(Handed { write, after, seen, .. }, is_compressed)| {
             let number = number_in(key);
-            outbox.remember(number, &write, seen, marks.remove(&number).unwrap_or_default(), None);
+            let (position, standing, tellers) = marks.remove(number).unwrap_or_default();
+            outbox.remember(number, &write, &seen, Mark { position, standing, tellers }, None);
             let is_beyond = number >= outbox.write_cursor.salvaged && !included.has(write.update.id);
             if !is_beyond && !included.has(write.update.id) {
                 outbox.salvaged.insert(write.update.id, Salvaged { bytes: cache_bytes(&write.update), after });
             }
             let is_settled = outbox.get(write.update.id).is_some_and(|own| own.standing() == Standing::Settled);
             outbox.leaving.extend((is_settled && !is_beyond).then_some(write.update.id));
-            outbox.beyond.extend(is_beyond.then_some(write.update));
+            if is_compressed {
+                outbox.uncompressed.remove(number);
+                outbox.has_compressed = true;
+            }
+            if is_beyond {
+                outbox.beyond.push(number, &write.update);
+            }
         });
-        outbox.beyond_bytes = outbox.beyond().map(cache_bytes).sum();
         outbox
     }
 
-    fn remember(&mut self, number: u64, write: &Write, seen: Seen, mark: Mark, made: Option<Millis>) {
+    fn remember(&mut self, number: u64, write: &Write, seen: &Seen, mark: Mark, made: Option<Millis>) {
         let (Wanted { id, lane, has_body, bytes, .. }, update) = (Wanted::of(write, None), &write.update);
         let (record, at) = (update.record(), update.at);
         if mark.standing == Standing::Saved {
@@ -188,13 +220,20 @@ impl Outbox {
                 self.backlog.note_other_copy(number);
             }
         }
-        self.unplaced.extend((mark.position.is_none() && mark.standing == Standing::Saved).then_some(number));
-        self.writes.insert(id, Own { number, record, lane, at, mark, seen, made, placed: Millis(0), has_body, bytes });
+        self.unplaced.extend((mark.position.is_none() && mark.standing == Standing::Saved).then_some((number, ())));
+        if number >= self.left.from {
+            let (count, past) = self.pasts.entry(number / WRITES_A_PAST).or_default();
+            *count += 1;
+            past.merge(seen);
+        }
+        self.uncompressed.extend(has_body.then_some((number, ())));
+        self.edits.extend((record != id).then_some(((record, number), id)));
+        self.writes.insert(id, Own { number, record, lane, at, mark, made, placed: Millis(0), has_body, bytes });
     }
 
     pub fn add(&mut self, disk: &mut dyn Disk, handed: Handed, now: Millis) {
         let number = self.write_cursor.count;
-        self.remember(number, &handed.write, handed.seen.clone(), Mark::default(), Some(now));
+        self.remember(number, &handed.write, &handed.seen, Mark::default(), Some(now));
         self.write_cursor.written.add(handed.write.update.id);
         (self.write_cursor.last, self.write_cursor.count) = (Some(handed.write.update.id), number + 1);
         disk.save(Table::Outbox, &number.to_be_bytes(), &handed);
@@ -203,8 +242,7 @@ impl Outbox {
         self.chain = handed.write.head().as_previous();
         self.shown_chain = handed.write.proof.past().map(|past| past.next_chain()).unwrap_or_default();
         self.unsent.insert(number, handed.write.update.id);
-        self.beyond_bytes += cache_bytes(&handed.write.update);
-        self.beyond.push_back(handed.write.update);
+        self.beyond.push(number, &handed.write.update);
     }
 
     /// For a device whose first writes are settled already.
@@ -228,7 +266,7 @@ impl Outbox {
     fn absent_before(disk: &dyn Disk) -> Vec<(UpdateId, u64)> {
         let last = disk.load(Table::State, WRITE_CURSOR).and_then(|it: WriteCursor| Some((it.last?, it.count)));
         let (mut named, mut present) = (Vec::from_iter(last), BTreeSet::new());
-        disk.each(Table::Outbox, &[], |key, handed: Handed| {
+        disk.each(Table::Outbox, &[], |key, StoredWrite(handed, _)| {
             present.insert(handed.write.update.id);
             named.extend(handed.after.map(|id| (id, number_in(key))));
         });
@@ -245,7 +283,9 @@ impl Outbox {
     /// Whether it has a row for each of its latest writes that are not `included`.
     pub fn has_all_beyond(disk: &dyn Disk, included: &HighWaterMarks) -> bool {
         let mut earlier = BTreeMap::new();
-        disk.each(Table::Outbox, &[], |_, Handed { write, after, .. }| _ = earlier.insert(write.update.id, after));
+        disk.each(Table::Outbox, &[], |_, StoredWrite(Handed { write, after, .. }, _)| {
+            _ = earlier.insert(write.update.id, after)
+        });
         let mut next = Self::last_written(disk).flatten();
         while let Some(id) = next.filter(|&id| !included.has(id)) {
             let Some(after) = earlier.remove(&id) else { return false };
@@ -261,7 +301,7 @@ impl Outbox {
     /// Starts a new write cursor after all the rows. Returns the records that they write to.
     pub fn salvage(disk: &mut dyn Disk) -> BTreeSet<RecordId> {
         let (mut count, mut records) = (0, BTreeSet::new());
-        disk.each(Table::Outbox, &[], |key, Handed { write, .. }| {
+        disk.each(Table::Outbox, &[], |key, StoredWrite(Handed { write, .. }, _)| {
             count = number_in(key) + 1;
             records.insert(write.update.record());
         });
@@ -283,8 +323,8 @@ impl Outbox {
         numbered.filter(|&(_, number)| number < self.left.from)
     }
 
-    pub fn get(&self, id: UpdateId) -> Option<&Own> {
-        self.writes.get(&id)
+    pub fn get(&self, id: UpdateId) -> Option<Cow<'_, Own>> {
+        self.writes.get(id)
     }
 
     pub fn body(&self, disk: &dyn Disk, id: UpdateId) -> Option<Body> {
@@ -295,31 +335,33 @@ impl Outbox {
         Self::row(disk, self.get(id)?.number)
     }
 
-    pub fn writes(&self) -> impl Iterator<Item = &Own> {
+    pub fn writes(&self) -> impl Iterator<Item = Cow<'_, Own>> {
         self.writes.values()
     }
 
-    pub fn writes_by(&self, writer: Writer) -> impl Iterator<Item = &Own> {
-        self.writes.range(UpdateId { writer, seq: 0 }..=UpdateId { writer, seq: u32::MAX }).map(|(_, own)| own)
+    pub fn writes_by(&self, writer: Writer) -> impl Iterator<Item = Cow<'_, Own>> {
+        self.writes
+            .iter_from(UpdateId { writer, seq: 0 })
+            .map_while(move |(id, own)| (id.writer == writer).then_some(own))
     }
 
     /// The writes that have got at least this far.
     pub fn ids_from(&self, standing: Standing) -> impl Iterator<Item = UpdateId> {
-        self.writes.iter().filter(move |(_, own)| own.standing() >= standing).map(|(&id, _)| id)
+        self.writes.iter().filter(move |(_, own)| own.standing() >= standing).map(|(id, _)| id)
     }
 
     /// Their numbers, oldest first.
     pub fn unplaced(&self) -> impl Iterator<Item = u64> {
-        self.unplaced.iter().copied()
+        self.unplaced.keys()
     }
 
     pub fn is_unplaced(&self, number: u64) -> bool {
-        self.unplaced.contains(&number)
+        self.unplaced.contains_key(number)
     }
 
     /// A repair may have left writes with no parity, and no position that the device knows of.
     pub fn cover_unplaced(&mut self, disk: &mut dyn Disk) {
-        self.unplaced.iter().for_each(|&number| self.parity.cover(disk, number));
+        self.unplaced.keys().for_each(|number| self.parity.cover(disk, number));
     }
 
     /// The writes that are not yet settled, oldest first, each with its position unless it needs another.
@@ -335,7 +377,7 @@ impl Outbox {
     /// Any others that have no position only wait their turn.
     pub fn stranded(&self, included: &HighWaterMarks) -> BTreeSet<u64> {
         let unplaced = self.salvaged.iter().filter(|(id, _)| !included.has(**id)).filter_map(|(&id, write)| {
-            Some((self.get(id).map(|own| own.number).filter(|number| self.unplaced.contains(number))?, write.after?))
+            Some((self.get(id).map(|own| own.number).filter(|&number| self.is_unplaced(number))?, write.after?))
         });
         let mut stranded = BTreeSet::new();
         for (number, after) in unplaced.collect::<BTreeMap<_, _>>() {
@@ -347,12 +389,51 @@ impl Outbox {
         stranded
     }
 
+    /// Whether each of this device's writes up to that position of its own stream has a copy on another disk.
+    pub fn are_copied_through(&self, disk: &dyn Disk, Position { stream, n }: Position) -> bool {
+        let first = self.backlog.first_only_here().and_then(|number| Self::row(disk, number));
+        let position = first.and_then(|first| self.get(first.write.update.id)?.mark.position);
+        position.is_none_or(|position| position.stream == stream && position.n > n)
+    }
+
+    /// Compresses the oldest text that is not yet. Returns false if there is none, or this commit has done enough.
+    pub fn compress_next(&mut self, disk: &mut dyn Disk) -> bool {
+        // A commit needs room for the old rows beside the new, and the store keeps an eighth of the disk for that.
+        let has_room = self.compressed_bytes < (disk.capacity() / 12).min(MAX_COMPRESSED_A_COMMIT);
+        let Some((number, ())) = has_room.then(|| self.uncompressed.pop_first()).flatten() else { return false };
+        let (key, old) = (number.to_be_bytes(), disk.get(Table::Outbox, &number.to_be_bytes()).unwrap_or_default());
+        self.compressed_bytes += old.len() as u64;
+        if let Some(new) = StoredWrite::rewritten(&old, |_| true).filter(|new| new.len() < old.len()) {
+            self.parity.around_a_change(disk, number, |disk| disk.put(Table::Outbox, &key, &new));
+            self.has_compressed = true;
+        }
+        true
+    }
+
+    pub fn note_commit(&mut self) {
+        self.compressed_bytes = 0;
+    }
+
+    pub fn has_compressed(&self) -> bool {
+        self.has_compressed
+    }
+
     pub fn row(disk: &dyn Disk, number: u64) -> Option<Handed> {
-        disk.load(Table::Outbox, &number.to_be_bytes())
+        disk.load(Table::Outbox, &number.to_be_bytes()).map(|StoredWrite(handed, _)| handed)
     }
 
     pub fn writes_to(&self, record: RecordId) -> impl Iterator<Item = UpdateId> {
-        self.writes.iter().filter(move |(_, own)| own.record == record).map(|(&id, _)| id)
+        self.numbered_writes_to(record, 0).map(|(_, id)| id)
+    }
+
+    /// In order, from the write with that number on.
+    fn numbered_writes_to(&self, record: RecordId, from: u64) -> impl Iterator<Item = (u64, UpdateId)> {
+        let create = self.get(record).filter(|own| own.record == record && own.number >= from);
+        let edits = self
+            .edits
+            .iter_from((record, from))
+            .map_while(move |((to, number), id)| (to == record).then_some((number, *id)));
+        create.map(|own| (own.number, record)).into_iter().chain(edits)
     }
 
     /// Whether a salvaged write to this record is on its way back into the view. One that a hub has had to hold back
@@ -361,8 +442,8 @@ impl Outbox {
     pub fn awaits_salvaged(&self, record: RecordId, included: &HighWaterMarks, has_handed_in: bool) -> bool {
         self.salvaged_to(record).filter_map(|id| Some((id, self.get(id)?))).any(|(id, own)| {
             let is_unasked =
-                !has_handed_in || self.unsent.contains_key(&own.number) || self.unanswered.contains_key(&id);
-            (is_unasked || !self.unplaced.contains(&own.number)) && !self.stranded(included).contains(&own.number)
+                !has_handed_in || self.unsent.contains_key(own.number) || self.unanswered.contains_key(&id);
+            (is_unasked || !self.is_unplaced(own.number)) && !self.stranded(included).contains(&own.number)
         })
     }
 
@@ -377,7 +458,7 @@ impl Outbox {
     }
 
     fn salvaged_where(&self, test: impl Fn(&Own) -> bool + Copy) -> impl Iterator<Item = UpdateId> {
-        let counts = move |own: &Own| test(own) && own.number >= self.left.from;
+        let counts = move |own: Cow<Own>| test(&own) && own.number >= self.left.from;
         self.salvaged.keys().copied().filter(move |&id| self.get(id).is_some_and(counts) && !self.is_restored(id))
     }
 
@@ -386,11 +467,23 @@ impl Outbox {
     }
 
     pub fn beyond_bytes(&self) -> u64 {
-        self.beyond_bytes + self.salvaged.values().map(|write| write.bytes).sum::<u64>()
+        self.beyond.cache_bytes() + self.salvaged.values().map(|write| write.bytes).sum::<u64>()
     }
 
-    pub fn beyond(&self) -> impl Iterator<Item = &Update> {
-        self.restored.iter().chain(&self.beyond)
+    /// The writes that the view does not include yet, in order. Each is decoded, so prefer the two methods below.
+    pub fn beyond(&self) -> impl Iterator<Item = Update> {
+        self.restored.iter().cloned().chain(self.beyond.updates())
+    }
+
+    pub fn ids_beyond(&self) -> impl Iterator<Item = UpdateId> {
+        self.restored.iter().map(|update| update.id).chain(self.beyond.ids())
+    }
+
+    /// Those of them that are to this record.
+    pub fn beyond_to(&self, record: RecordId) -> impl Iterator<Item = Update> {
+        let restored = self.restored.iter().filter(move |update| update.record() == record).cloned();
+        let numbers = self.beyond.first_number().into_iter().flat_map(move |it| self.numbered_writes_to(record, it));
+        restored.chain(numbers.filter_map(|(number, _)| self.beyond.get(number)))
     }
 
     pub fn is_restored(&self, id: UpdateId) -> bool {
@@ -419,13 +512,13 @@ impl Outbox {
         self.backlog.change_hub(now);
         let unplaced =
             self.writes.iter().filter(|(_, own)| own.standing() < Standing::Settled && own.mark.position.is_none());
-        self.unsent = unplaced.map(|(&id, own)| (own.number, id)).collect();
+        self.unsent = unplaced.map(|(id, own)| (own.number, id)).collect();
         self.awaited()
     }
 
     pub fn awaited(&self) -> Vec<Awaited> {
         let unsettled = self.writes.iter().filter(|(_, own)| own.standing() < Standing::Settled);
-        unsettled.filter_map(|(&id, own)| own.awaited(id)).collect()
+        unsettled.filter_map(|(id, own)| own.awaited(id)).collect()
     }
 
     pub fn has_unanswered(&self) -> bool {
@@ -434,8 +527,8 @@ impl Outbox {
 
     pub fn next_to_hand(&mut self, disk: &dyn Disk) -> Option<Handed> {
         while self.unanswered.len() < WINDOW && self.unanswered.values().sum::<u64>() < WINDOW_BYTES {
-            let (number, id) =
-                self.unsent.first_entry().filter(|it| !self.backlog.must_yield(*it.key()))?.remove_entry();
+            self.unsent.keys().next().filter(|&first| !self.backlog.must_yield(first))?;
+            let (number, id) = self.unsent.pop_first()?;
             if let Some(handed) = Self::row(disk, number) {
                 self.unanswered.insert(id, handed.write.bytes());
                 return Some(handed);
@@ -446,20 +539,21 @@ impl Outbox {
 
     /// Nothing, if it has been handed in already.
     pub fn hand_out_of_turn(&mut self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {
-        let (number, _) = self.unsent.remove_entry(&self.writes.get(&id)?.number)?;
+        let number = self.writes.get(id)?.number;
+        self.unsent.remove(number)?;
         Self::row(disk, number).inspect(|handed| _ = self.unanswered.insert(id, handed.write.bytes()))
     }
 
     /// What a hub needs to know of a write in order to count its copies.
     pub fn wanted(&self, id: UpdateId) -> Option<Wanted> {
-        let &Own { lane, mark: Mark { position, .. }, has_body, bytes, .. } = self.get(id)?;
+        let Own { lane, mark: Mark { position, .. }, has_body, bytes, .. } = *self.get(id)?;
         Some(Wanted { id, position, lane, has_body, bytes })
     }
 
     pub fn resend(&mut self, id: UpdateId) {
         self.unanswered.remove(&id);
-        self.unsent.extend(self.writes.get(&id).map(|own| (own.number, id)));
-        self.unplaced.extend(self.writes.get(&id).map(|own| own.number));
+        self.unsent.extend(self.writes.get(id).map(|own| (own.number, id)));
+        self.unplaced.extend(self.writes.get(id).map(|own| (own.number, ())));
     }
 
     /// `teller` is the device that says so, unless it is this one.
@@ -472,18 +566,18 @@ impl Outbox {
         now: Millis,
     ) {
         self.unanswered.remove(&id);
-        if let Some(own) = self.writes.get(&id).filter(|_| teller.is_some_and(|it| it != id.writer.device)) {
+        if let Some(own) = self.writes.get(id).filter(|_| teller.is_some_and(|it| it != id.writer.device)) {
             self.backlog.note_other_copy(own.number);
         }
-        if let Some(own) = self.writes.get(&id).filter(|_| position.is_none()) {
+        if let Some(own) = self.writes.get(id).filter(|_| position.is_none()) {
             // The hub keeps it until it can be placed.
-            self.unsent.remove(&own.number);
+            self.unsent.remove(own.number);
         }
-        if let Some(own) = self.writes.get(&id).filter(|_| position.is_some()) {
-            self.unplaced.remove(&own.number);
+        if let Some(own) = self.writes.get(id).filter(|_| position.is_some()) {
+            self.unplaced.remove(own.number);
             self.parity.uncover(disk, own.number);
         }
-        if let Some((own, position)) = self.writes.get_mut(&id).zip(position)
+        if let Some((own, position)) = self.writes.get_mut(id).zip(position)
             && own.mark.position != Some(position)
         {
             (own.mark.position, own.placed) = (Some(position), now);
@@ -494,7 +588,7 @@ impl Outbox {
 
     /// A second device has found the write at that position.
     pub fn confirm_position(&mut self, disk: &mut dyn Disk, id: UpdateId, position: Position) {
-        if let Some(own) = self.writes.get_mut(&id)
+        if let Some(own) = self.writes.get_mut(id)
             && own.mark.tellers.note(position, None)
         {
             disk.save(Table::State, &mark_key(own.number), &own.mark);
@@ -509,8 +603,8 @@ impl Outbox {
         standing: Standing,
         included: &HighWaterMarks,
     ) -> bool {
-        let Some(own) = self.writes.get_mut(&id).filter(|own| own.standing() < standing) else { return false };
-        self.unplaced.remove(&own.number);
+        let Some(own) = self.writes.get_mut(id).filter(|own| own.standing() < standing) else { return false };
+        self.unplaced.remove(own.number);
         self.parity.uncover(disk, own.number);
         self.backlog.remove(own.number);
         let further = std::mem::replace(&mut own.mark.standing, standing).stage() < standing.stage();
@@ -524,10 +618,10 @@ impl Outbox {
     /// Adds to the `heads` of a hub's log the earlier writes that those follow. A handheld's log names only a device's latest
     /// writers, and a write that a refresh brought without naming it would be laid on top of the cache a second time.
     pub fn complete_heads(&self, disk: &dyn Disk, heads: &mut HighWaterMarks) {
-        for (earlier, later) in self.beyond.iter().zip(self.beyond.iter().skip(1)).rev() {
-            let follows = || self.handed(disk, later.id).is_some_and(|later| later.after == Some(earlier.id));
-            if earlier.id.writer != later.id.writer && heads.has(later.id) && !heads.has(earlier.id) && follows() {
-                heads.add(earlier.id);
+        for (earlier, later) in self.beyond.ids().zip(self.beyond.ids().skip(1)).rev() {
+            let follows = || self.handed(disk, later).is_some_and(|later| later.after == Some(earlier));
+            if earlier.writer != later.writer && heads.has(later) && !heads.has(earlier) && follows() {
+                heads.add(earlier);
             }
         }
     }
@@ -536,16 +630,14 @@ impl Outbox {
     pub fn note_included(&mut self, included: &HighWaterMarks) {
         self.salvaged.retain(|&id, _| !included.has(id));
         self.restored.retain(|update| !included.has(update.id));
-        while let Some(update) = self.beyond.pop_front_if(|update| included.has(update.id)) {
-            self.beyond_bytes -= cache_bytes(&update);
-            self.leaving
-                .extend(self.get(update.id).filter(|own| own.standing() == Standing::Settled).map(|_| update.id));
+        while let Some(id) = self.beyond.pop_if(|id| included.has(id)) {
+            self.leaving.extend(self.get(id).filter(|own| own.standing() == Standing::Settled).map(|_| id));
         }
     }
 
     /// What its latest writes depend on. A log that has them may yet lack this, if some hub gave up on it.
     pub fn pasts(&self) -> impl Iterator<Item = &Seen> {
-        self.writes().filter(|own| own.number >= self.left.from).map(|own| &own.seen).chain([&self.left.seen])
+        self.pasts.values().map(|(_, past)| past).chain([&self.left.seen])
     }
 
     /// A log has all of the view, whose frontier is therefore a shorter name for all that its writes depended on.
@@ -559,11 +651,25 @@ impl Outbox {
 
     pub fn give_up_pasts(&mut self, disk: &mut dyn Disk) {
         self.left = Left { seen: Seen::default(), from: self.write_cursor.count };
+        self.pasts.clear();
         disk.save(Table::State, LEFT, &self.left);
     }
 
     pub fn has_leaving(&self) -> bool {
         !self.leaving.is_empty()
+    }
+
+    fn note_left(&mut self, disk: &mut dyn Disk, number: u64, seen: &Seen) {
+        if let Entry::Occupied(mut run) = self.pasts.entry(number / WRITES_A_PAST) {
+            run.get_mut().0 -= 1;
+            if run.get().0 == 0 {
+                run.remove();
+            }
+        }
+        if !self.left.seen.covers(seen) {
+            self.left.seen.merge(seen);
+            disk.save(Table::State, LEFT, &self.left);
+        }
     }
 
     /// Takes out the next write that is no longer needed here.
@@ -575,10 +681,11 @@ impl Outbox {
                 disk.delete(Table::Outbox, &number.to_be_bytes());
                 disk.delete(Table::State, &mark_key(number));
                 Settled::note(disk, id.seq, id);
-                let (write, own) = (handed?.write, self.writes.remove(&id)?);
-                if number >= self.left.from && !self.left.seen.covers(&own.seen) {
-                    self.left.seen.merge(&own.seen);
-                    disk.save(Table::State, LEFT, &self.left);
+                let (Handed { write, seen, .. }, own) = (handed?, self.writes.remove(id)?);
+                self.uncompressed.remove(number);
+                self.edits.remove((own.record, number));
+                if number >= self.left.from {
+                    self.note_left(disk, number, &seen);
                 }
                 return Some((write, own.mark.position));
             }

@@ -43,7 +43,7 @@ fn decline_first_copies(refresh: &mut Refresh, cache: &Cache, outbox: &Outbox) -
     let declined: BTreeSet<_> = refresh.copies.extract_if(.., |(id, _)| !needed.contains(id)).map(|it| it.0).collect();
     // The hub left out the device's own edits to those records, since the copies had them.
     let own = outbox.beyond().filter(|own| declined.contains(&own.record()) && refresh.heads.has(own.id));
-    refresh.updates.extend(Vec::from_iter(own.cloned().map(Arc::new)));
+    refresh.updates.extend(Vec::from_iter(own.map(Arc::new)));
     !declined.is_empty()
 }
 
@@ -80,7 +80,7 @@ pub(crate) fn room_for(disk: &dyn Disk, refresh: &Refresh) -> u64 {
 fn brings_only_own_writes(cache: &Cache, outbox: &Outbox, refresh: &Refresh) -> bool {
     let cut = &cache.cut;
     let positions = refresh.grown.iter().map(|&(stream, n, _)| u64::from(n.saturating_sub(cut.vector.get(stream))));
-    let own = outbox.beyond().take_while(|update| refresh.heads.has(update.id));
+    let own = outbox.ids_beyond().take_while(|&id| refresh.heads.has(id));
     !refresh.afresh && positions.sum::<u64>() == own.count() as u64
 }
 

@@ -56,7 +56,7 @@ impl Replica {
         let keeps_own_copies = self.has_cache() && self.room == Room::Ample && is_bar_lowered(&self.membership);
         let furthest = if keeps_own_copies { Standing::Lasting } else { Standing::Settled };
         // One write's mark may rest on the one before.
-        evidence.writes.sort_by_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
+        evidence.writes.sort_by_cached_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
         for (id, position) in evidence.writes {
             let Some(body_range) = self.outbox.get(id).map(|own| BodyRange { lane: own.lane, span: position.into() })
             else {
@@ -151,7 +151,8 @@ impl Replica {
             // A record that has been released is at most leased, and its texts went with the release.
             let is_kept = if self.has_cache() { self.cache.owns(record) } else { !is_held };
             if let Some(body) = body.filter(|_| is_kept && needed()) {
-                Cache::put_body(&mut *self.cx.disk, record, update.id, &body);
+                let put = if self.outbox.has_compressed() { Cache::put_compressed_body } else { Cache::put_body };
+                put(&mut *self.cx.disk, record, update.id, &body);
             }
         }
         if !self.has_cache() {

@@ -14,6 +14,7 @@ use crate::gossip::state::{Content, Notice};
 use crate::log::{Entry, Handed, Sealed};
 use crate::member::{Cache, Outbox, Settled};
 use crate::storage::rows::{Rows, decode};
+use crate::storage::stored_write::StoredWrite;
 use crate::version::{HighWaterMarks, VersionVector};
 
 pub(super) struct Evidence {
@@ -69,7 +70,7 @@ fn has_trace_of_others(disk: &dyn Disk, me: DeviceId) -> bool {
         || any_row(disk, Table::Notices, |notice: Notice| notice.pin.1 != me)
         || any_row(disk, Table::Segments, |segment: Sealed| segment.span.stream.0.device != me)
         || any_row(disk, Table::Loose, |it: Entry| it.position.stream.0.device != me || is_anothers(it.write.update.id))
-        || any_row(disk, Table::Outbox, |Handed { needs, seen, .. }| {
+        || any_row(disk, Table::Outbox, |StoredWrite(Handed { needs, seen, .. }, _)| {
             has_anothers(&seen) || has_anothers(&Seen::everything_in(&needs))
         })
         || cache

@@ -60,6 +60,7 @@ use crate::membership::Membership;
 use crate::repair::lost_writes::LostWrites;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, decode, encode, number_in};
+use crate::storage::stored_write::StoredWrite;
 use crate::timers::Timer;
 use crate::version::{HighWaterMarks, Span, Stream, VersionVector};
 use crate::{Checks, Millis, Replica};
@@ -221,7 +222,7 @@ pub fn is_another_devices(disk: &dyn Disk, enrolment: &Enrolment) -> bool {
     let (membership, me) = (Membership::new(enrolment, Checks::default()), enrolment.certificate.claims.device);
     let mut is_foreign = false;
     disk.scan(Table::Outbox, &[], &mut |_, row| {
-        is_foreign = decode(row).is_some_and(|Handed { write, .. }| {
+        is_foreign = decode(row).is_some_and(|StoredWrite(Handed { write, .. }, _)| {
             write.update.id.writer.device != me
                 || write.proof.verify_writes(&membership, write.update.id, write.head()).is_err()
         });

@@ -7,9 +7,9 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, RecordId, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use crate::log::Handed;
 use crate::member::Outbox;
 use crate::storage::rows::Rows;
+use crate::storage::stored_write::StoredWrite;
 use crate::version::HighWaterMarks;
 
 /// In `Table::Retries`, from a write that the device makes with no neighbour until it has one or fills a drive.
@@ -85,7 +85,7 @@ impl GoneEdits {
     pub fn note(disk: &mut dyn Disk) {
         let mut gone = BTreeMap::new();
         disk.each(Table::Retries, EDIT, |_, (edit, record): (UpdateId, RecordId)| _ = gone.insert(edit, record));
-        disk.each(Table::Outbox, &[], |_, intact: Handed| _ = gone.remove(&intact.write.update.id));
+        disk.each(Table::Outbox, &[], |_, StoredWrite(intact, _)| _ = gone.remove(&intact.write.update.id));
         gone.keys().for_each(|edit| disk.delete(Table::Retries, &[EDIT, &edit.to_key()].concat()));
         if AloneSince::open(disk).is_none() {
             // The damage took that row, so nothing would clear the others once their edits had been shared.

@@ -376,7 +376,7 @@ pub(crate) fn name_lost_offsets(needs: &mut VersionVector, seen: &mut Seen, owed
 
 /// Whether a write that has no position yet names such an offset. Its other offsets were all in the `view`.
 pub(crate) fn awaits_lost_positions(disk: &dyn Disk, outbox: &Outbox, view: &VersionVector) -> bool {
-    let numbers = outbox.beyond().filter_map(|update| Some(outbox.get(update.id)?.number));
+    let numbers = outbox.ids_beyond().filter_map(|id| Some(outbox.get(id)?.number));
     let mut unplaced =
         numbers.filter(|&number| outbox.is_unplaced(number)).filter_map(|number| Outbox::row(disk, number));
     unplaced.any(|handed| {

@@ -113,11 +113,15 @@ impl Replica {
         if what != Use::Spare && !self.fits(what, bytes) && !has_looked {
             self.evict(true, bytes);
         }
+        while matches!(what, Use::OwnWrite | Use::SecondCopy)
+            && !self.fits(what, bytes)
+            && self.outbox.compress_next(&mut *self.cx.disk)
+        {}
         // The index can be built again, and a sighting that is refused cannot.
-        for table in [Table::Records, Table::Names] {
+        for (table, least) in [(Table::Records, 0), (Table::Names, self.budget().least_names())] {
             while what == Use::OwnWrite && self.me.role != Role::Shelter && self.budget().is_too_full_to_write(bytes) {
                 let used = self.cx.disk.bytes(table);
-                self.shrink(table, used.saturating_sub(bytes + self.budget().share(1)), true);
+                self.shrink(table, used.saturating_sub(bytes + self.budget().share(1)).max(least), true);
                 if self.cx.disk.bytes(table) >= used {
                     break;
                 }
@@ -297,6 +301,25 @@ mod tests {
     use super::*;
     use crate::link::message::SyncMessage;
     use crate::testbed::{Testbed, noise};
+
+    #[test]
+    fn a_hub_that_has_written_until_it_is_full_still_finds_its_camps_people() {
+        let mut bed = Testbed::new(&[Role::Handheld; 2]);
+        bed.gather();
+        bed.wait(Millis::minutes(3));
+        let hub = bed.devices.iter().position(|it| it.hub.has_members()).unwrap();
+        let ana = bed.create(1 - hub, json!({"name": "Ana Ruiz"}));
+        bed.wait(Millis::minutes(2));
+        let device = &mut bed.devices[hub];
+        device.log.fold_all(&mut device.cx);
+        bed.shrink_disk(hub, 4_000_000, 3);
+        assert!(!bed.devices[hub].make_room_for(Use::OwnWrite, 1000));
+
+        let search = floodline_api::Search { name: "Ana Ruiz".into(), limit: 5, ..Default::default() };
+        let device = &bed.devices[hub];
+        let (matches, _) = device.log.index().search(&*device.cx.disk, &device.log, &search);
+        assert!(matches.iter().any(|found| found.record == ana));
+    }
 
     #[test]
     fn a_device_declines_a_bundle_that_it_would_evict() {

@@ -4,5 +4,6 @@ pub(crate) mod eviction;
 pub(crate) mod log_holes;
 pub(crate) mod log_reset;
 pub(crate) mod migrations;
+pub(crate) mod stored_write;
 
 pub(crate) use floodline_context::{budget, rows, trailing};

@@ -29,7 +29,7 @@ use crate::vfs::{Vfs, reserve_page_sums};
 use crate::{OpenError, Unreadable, drive_error};
 
 /// The formats that can be opened. The first commit makes a store one of the last, which earlier programs refuse.
-pub const FORMATS: [u32; 10] = [7, 8, 9, 10, 11, 12, 13, 14, 15, 16];
+pub const FORMATS: [u32; 11] = [7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17];
 pub const FORMAT: u32 = FORMATS[FORMATS.len() - 1];
 /// Where SQLite's first page has its `user_version`, which is the format, and its `application_id`, which is the epoch.
 const FORMAT_WORD: usize = 15;

@@ -7,7 +7,7 @@ camp b s1
 camp c s2
 alone t0
 wait 1m
-repeat 96
+repeat 100
 create h0 a$ sighting text=~3000
 create h1 b$ sighting text=~3000
 create h2 c$ sighting text=~3000

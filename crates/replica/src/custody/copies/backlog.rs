@@ -9,9 +9,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use floodline_record::{DeviceId, UpdateId};
+use serde::{Deserialize, Serialize};
 
 use super::{BULK_BYTES, Due, FRESH_FOR, WINDOW_BYTES, cost};
 use crate::Millis;
+use crate::packed_map::PackedMap;
 
 /// A fresh write may have to wait on the link behind this much of older ones. While fresh ones queue, no more are sent.
 const BACKGROUND_WINDOW_BYTES: u64 = 16 << 10;
@@ -23,7 +25,7 @@ const LIGHT_BYTES: u64 = 8 << 10;
 /// A pause of this long ends a burst, so the next write does not count as bulk.
 const BURST_GAP: Millis = Millis::seconds(2);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Uncopied {
     /// Its offset in the outbox.
     number: u64,
@@ -47,7 +49,7 @@ impl Uncopied {
 /// Writes in the order in which they were made, and those of them that the hub has been asked to copy.
 #[derive(Default)]
 struct Queue {
-    waiting: BTreeMap<u64, Uncopied>,
+    waiting: PackedMap<u64, Uncopied>,
     waiting_cost: u64,
     requested: BTreeMap<UpdateId, Uncopied>,
     requested_cost: u64,
@@ -61,7 +63,7 @@ impl Queue {
     }
 
     fn remove(&mut self, number: u64) -> Option<Uncopied> {
-        self.waiting.remove(&number).inspect(|write| self.waiting_cost -= write.cost)
+        self.waiting.remove(number).inspect(|write| self.waiting_cost -= write.cost)
     }
 
     fn pop_if(&mut self, test: impl Fn(&Uncopied) -> bool) -> Option<Uncopied> {
@@ -90,7 +92,7 @@ impl Queue {
 /// The writes that no other disk is known to have whole, by number, each with its cost.
 #[derive(Default)]
 struct OnlyHere {
-    costs: BTreeMap<u64, u64>,
+    costs: PackedMap<u64, u64>,
     total_cost: u64,
 }
 
@@ -102,7 +104,7 @@ impl OnlyHere {
     }
 
     fn remove(&mut self, number: u64) {
-        self.total_cost -= self.costs.remove(&number).unwrap_or(0);
+        self.total_cost -= self.costs.remove(number).unwrap_or(0);
     }
 }
 
@@ -115,7 +117,7 @@ pub(crate) struct Backlog {
     background: Queue,
     only_here: OnlyHere,
     /// The hub could find no more holders for these. They wait until it says that it may.
-    deferred: BTreeMap<u64, Uncopied>,
+    deferred: PackedMap<u64, Uncopied>,
     /// Those that have not been tried since it last said so, in their turns.
     untried: VecDeque<u64>,
     /// The next retry begins here, so that one write which fits nowhere does not keep the others from their turns.
@@ -160,7 +162,7 @@ impl Backlog {
         self.urgent.remove(number);
         self.lone.remove(number);
         self.background.remove(number);
-        self.deferred.remove(&number);
+        self.deferred.remove(number);
         self.only_here.remove(number);
     }
 
@@ -242,7 +244,7 @@ impl Backlog {
 
     /// Remembers which neighbour has the second copy of a deferred write, if `holder` names one. Returns the one before.
     pub fn note_second_holder(&mut self, number: u64, holder: Option<DeviceId>) -> Option<DeviceId> {
-        let known = &mut self.deferred.get_mut(&number)?.second_holder;
+        let known = &mut self.deferred.get_mut(number)?.second_holder;
         std::mem::replace(known, holder.or(*known))
     }
 
@@ -250,17 +252,18 @@ impl Backlog {
     /// only one old write is tried at first, and the rest follow for as long as a neighbour has room.
     pub fn retry(&mut self, now: Millis) {
         self.invited = now;
-        while let Some(newest) = self.deferred.last_entry().filter(|it| it.get().age_if_urgent(now).is_some()) {
-            self.urgent.push(newest.remove());
+        while let Some(newest) = self.deferred.last().map(|it| *it.1).filter(|it| it.age_if_urgent(now).is_some()) {
+            self.deferred.remove(newest.number);
+            self.urgent.push(newest);
         }
-        let in_turn = self.deferred.range(self.next_turn..).chain(self.deferred.range(..self.next_turn));
-        self.untried = in_turn.map(|(&number, _)| number).collect();
+        self.untried = self.deferred.keys().collect();
+        self.untried.rotate_left(self.untried.partition_point(|&number| number < self.next_turn));
         self.retry_next();
     }
 
     fn retry_next(&mut self) {
         let mut untried = std::iter::from_fn(|| self.untried.pop_front());
-        if let Some(write) = untried.find_map(|number| self.deferred.remove(&number)) {
+        if let Some(write) = untried.find_map(|number| self.deferred.remove(number)) {
             self.next_turn = write.number + 1;
             self.requeue(write);
         }
@@ -268,16 +271,17 @@ impl Backlog {
 
     /// A full neighbour has made some room. The writes that have no second copy are tried, until one is refused.
     pub fn retry_seconds(&mut self) {
-        let mut lone = Vec::from_iter(self.deferred.values().filter(|write| self.is_only_here(write.number)));
-        lone.sort_by_key(|write| Reverse((write.cost, write.number)));
-        self.untried_seconds = lone.into_iter().map(|write| write.number).collect();
+        let lone = self.only_here.costs.iter().filter(|&(number, _)| self.deferred.contains_key(number));
+        let mut lone = Vec::from_iter(lone.map(|(number, cost)| Reverse((*cost, number))));
+        lone.sort_unstable();
+        self.untried_seconds = lone.into_iter().map(|Reverse((_, number))| number).collect();
         self.retry_next_lone();
     }
 
     /// Returns whether there was one left to try.
     fn retry_next_lone(&mut self) -> bool {
         let mut untried = std::iter::from_fn(|| self.untried_seconds.pop());
-        untried.find_map(|number| self.deferred.remove(&number)).map(|write| self.requeue(write)).is_some()
+        untried.find_map(|number| self.deferred.remove(number)).map(|write| self.requeue(write)).is_some()
     }
 
     /// The hub has said whether any other disk has a write whole.
@@ -285,8 +289,8 @@ impl Backlog {
         if !is_lone {
             self.note_other_copy(number);
             self.retry_next_lone();
-        } else if let Some(write) = self.deferred.get(&number) {
-            self.only_here.insert(write);
+        } else if let Some(write) = self.deferred.get(number) {
+            self.only_here.insert(&write);
         }
     }
 
@@ -297,19 +301,24 @@ impl Backlog {
 
     /// A write is only here from when it is made, or read from the disk, until another device is known to have it.
     pub fn is_only_here(&self, number: u64) -> bool {
-        self.only_here.costs.contains_key(&number)
+        self.only_here.costs.contains_key(number)
+    }
+
+    pub fn first_only_here(&self) -> Option<u64> {
+        self.only_here.costs.keys().next()
     }
 
     pub fn change_hub(&mut self, now: Millis) {
         (self.joined, self.is_log_failing) = (now, false);
         self.urgent.withdraw_requests();
         self.retry(now);
-        let mut older = std::mem::take(&mut self.deferred);
-        for mut queue in [std::mem::take(&mut self.lone), std::mem::take(&mut self.background)] {
+        let [lone, background] = [&mut self.lone, &mut self.background].map(|queue| {
             queue.withdraw_requests();
-            older.append(&mut queue.waiting);
+            std::mem::take(queue).waiting
+        });
+        for older in [std::mem::take(&mut self.deferred), lone, background] {
+            older.values().for_each(|write| self.requeue(*write));
         }
-        older.into_values().for_each(|write| self.requeue(write));
     }
 }
 

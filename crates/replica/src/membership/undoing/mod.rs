@@ -310,7 +310,7 @@ impl Undoer<'_> {
         }
         // A full shelter shows writes of its own that its log has no room for.
         if search.passes == [None; 2] {
-            self.local.outbox.beyond().for_each(|update| search.collect(update));
+            self.local.outbox.beyond().for_each(|update| search.collect(&update));
         }
         true
     }

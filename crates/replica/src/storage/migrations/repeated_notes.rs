@@ -20,6 +20,7 @@ use crate::log::write_proofs::Row;
 use crate::log::{Handed, Log, records_in_malformed_segments, resign_own_streams};
 use crate::member::Parity;
 use crate::storage::rows::{Rows, number_in};
+use crate::storage::stored_write::StoredWrite;
 
 /// Lists the records that were written to in a segment which the device could not open.
 const UNREAD: &[u8] = b"unread in own segments";
@@ -33,7 +34,7 @@ pub(crate) fn records_missed_by_caches(disk: &dyn Disk) -> BTreeSet<RecordId> {
 /// The outbox is mended last, since its rows are what says that there is work left.
 pub(super) fn drop_repeated_notes(disk: &mut dyn Disk, me: &Enrolment) -> bool {
     let mut mended = BTreeMap::new();
-    disk.each(Table::Outbox, &[], |key, handed: Handed| {
+    disk.each(Table::Outbox, &[], |key, StoredWrite(handed, _)| {
         mended.extend(handed.write.mended(me).map(|write| (number_in(key), (write, handed))));
     });
     if mended.is_empty() {
@@ -58,8 +59,8 @@ pub(super) fn drop_repeated_notes(disk: &mut dyn Disk, me: &Enrolment) -> bool {
         if let Some(row) = disk.get(Table::Waiting, &key).and_then(|row| Waiting::rewritten(&row, mend)) {
             disk.put(Table::Waiting, &key, &row);
         }
-        let handed = Handed { write, ..handed };
-        parity.around_a_change(disk, number, |disk| disk.save(Table::Outbox, &number.to_be_bytes(), &handed));
+        let row = StoredWrite::compressed_row(&mut Handed { write, ..handed });
+        parity.around_a_change(disk, number, |disk| disk.put(Table::Outbox, &number.to_be_bytes(), &row));
     }
     let me = &me.certificate.claims;
     if me.role != Role::Shelter && !unread.is_empty() {

@@ -11,9 +11,10 @@ use floodline_record::{RecordId, Update, UpdateId, late_marker};
 use serde::{Deserialize, Serialize};
 
 use crate::hub::{StandIns, Waiting};
-use crate::log::{Handed, Log};
+use crate::log::Log;
 use crate::member::{LocalView, Settled};
 use crate::storage::rows::Rows;
+use crate::storage::stored_write::StoredWrite;
 
 /// In `Table::Retries`, which outlives a repair, followed by the original's id. It has an `Unmarked`.
 const UNMARKED: &[u8] = b"unmarked ";
@@ -34,7 +35,7 @@ fn key(prefix: &[u8], id: UpdateId) -> Vec<u8> {
 
 pub(super) fn find_unmarked_stand_ins(disk: &mut dyn Disk, me: &Claims) {
     let mut own_writes = Vec::new();
-    disk.each(Table::Outbox, &[], |_, handed: Handed| own_writes.push(handed.write.update.id));
+    disk.each(Table::Outbox, &[], |_, StoredWrite(handed, _)| own_writes.push(handed.write.update.id));
     for original in own_writes {
         if let Some(unmarked) = written_again_in_format_7(disk, original)
             && disk.get(Table::Retries, &key(UNMARKED, original)).is_none()

@@ -1,5 +1,4 @@
-# fails: Broken (Identical)
-# From a hostile world. A phone fills its disk with its own records, moves to a camp with no laptop, and never shows another
+# From a hostile world. A phone fills its disk with its own records, moves to a camp with no laptop, and once never showed another
 # phone's edit of one of them. See journal/bugs/full-phone-misses-one-small-edit.md.
 camp c0 s0
 camp c0 h0

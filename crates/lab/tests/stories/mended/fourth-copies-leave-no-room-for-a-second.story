@@ -1,5 +1,4 @@
-# fails: "expect s0 whole ana"
-# Each earlier text is on three disks and in its writer's outbox too. With these hubs, that leaves no room for a second copy.
+# Each earlier text is on three disks and in its writer's outbox too. Uncompressed there, they left no room for a second copy.
 seed 2
 camp island h0 h1 h2 h3
 capacity 1MB h0 h1 h2 h3
