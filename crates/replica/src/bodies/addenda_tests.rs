@@ -7,6 +7,7 @@ use serde_json::json;
 use super::addenda::{Address, Hop};
 use super::push::parts;
 use crate::Millis;
+use crate::custody::holdings::{BodyRange, Lane};
 use crate::link::fault::Fault;
 use crate::link::message::{Load, Offer, Urgency};
 use crate::storage::rows::Rows;
@@ -94,6 +95,16 @@ fn a_second_copy_for_a_carrier_that_is_no_nearer_waits_for_every_first_copy() {
 }
 
 #[test]
+fn a_first_copy_that_has_waited_for_days_outranks_the_second_copy_of_a_bundle_as_old() {
+    let (mut bed, _) = noted();
+    bed.skip(Millis::hours(100));
+    let [note] = carried(&bed, TRUNK)[..] else { panic!("not one addendum") };
+    let Load::Addendum(Address { span, .. }) = note.load else { unreachable!() };
+    let bundle = Load::Bundle(BodyRange { lane: Lane::Creates, span });
+    assert!(note.rank() < Offer { age: 100, ..Offer::new(Urgency::Race, bundle, 9000) }.rank());
+}
+
+#[test]
 fn a_shelter_asks_for_few_records_at_a_time_until_their_addenda_are_long_overdue() {
     let (mut bed, _) = noted();
     for n in 0..40 {
@@ -132,6 +143,42 @@ fn a_peer_that_has_an_addendum_is_not_offered_it_at_every_pass() {
         was_offered
     });
     assert_eq!(offered, [true, false]);
+}
+
+/// The trunk truck has been given 40 more notes, in eight addenda. Returns a record, and the addenda's stored size.
+fn noted_often() -> (Testbed, RecordId, u64) {
+    let (mut bed, record) = noted();
+    bed.meet(TRUNK, HOME);
+    for batch in 0..8 {
+        for n in 5 * batch..5 * batch + 5 {
+            bed.edit(ABROAD, record, json!({"set": {format!("note_{n}"): noise(100 + n, 200)}}));
+        }
+        bed.meet(TRUNK, ABROAD);
+    }
+    let new = carried(&bed, TRUNK)
+        .into_iter()
+        .filter(|offer| matches!(offer.load, Load::Addendum(address) if !bed.devices[HOME].addenda.has_had(address)));
+    let stored = new.map(|offer| u64::from(offer.bytes)).sum();
+    (bed, record, stored)
+}
+
+/// The bytes of bodies that the trunk truck then brings home.
+fn deliver(bed: &mut Testbed, record: RecordId) -> u64 {
+    let before = bed.devices[HOME].tally.contact.bodies;
+    bed.meet(TRUNK, HOME);
+    let view = bed.read(HOME, record).unwrap();
+    assert!((0..40).all(|n| view.value(&format!("note_{n}")) == Some(&noise(100 + n, 200))));
+    bed.devices[HOME].tally.contact.bodies - before
+}
+
+#[test]
+fn a_note_crosses_without_the_summary_that_the_peer_has_unless_it_speaks_wire_version_18() {
+    let [(whole, stored), (short, _)] = [crate::Wire::BASE, crate::Wire::default()].map(|wire| {
+        let (mut bed, record, stored) = noted_often();
+        bed.devices[HOME].cx.wire = wire;
+        (deliver(&mut bed, record), stored)
+    });
+    assert!(whole >= stored && short + 40 * 40 < whole, "{short} and {whole} bytes crossed, of {stored} stored");
 }
 
 #[test]

@@ -181,7 +181,8 @@ pub(crate) enum SyncMessage {
         versions: Option<Versions>,
         /// A fingerprint of the answers that the sender could offer, if any. If the peer's is the same, neither offers them.
         answers: Option<[u8; 8]>,
-        /// The sender's last few contacts all ended before their summaries did.
+        /// The sender's last few contacts all ended before their summaries did. From a member that links to a vehicle
+        /// aside from its hub, since wire version 19: it has writes that its hub has not placed.
         overdue: bool,
         /// The sender asks to be offered every bundle that it lacks, even those that are lasting without it.
         wants_everything: bool,
@@ -327,6 +328,8 @@ pub(crate) enum Load {
     Addendum(crate::bodies::addenda::Address),
     /// What the receiver's core of this span lacks of its segment.
     Annex(Span),
+    /// A small bundle or addendum in its short form, from wire version 19. No other carrier can finish it.
+    Short(crate::sync::Shortened),
 }
 
 /// One with no start and no bytes says only that the next load is being coded.
@@ -338,7 +341,7 @@ pub(crate) struct Piece {
     pub bytes: Vec<u8>,
 }
 
-/// What a device has of a load whose transfer was cut.
+/// What a device has of a load whose transfer was cut. Even an empty one asks for the load in its stored form.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Prefix {
     pub length: u32,
@@ -348,8 +351,7 @@ pub(crate) struct Prefix {
 /// A light bundle of edits that is this old goes ahead of the backlog of other bundles.
 const EDITS_OVERDUE_HOURS: u8 = 36;
 
-/// An addendum's first copy is all that is making its texts' records whole. It goes after pressing pushes and any bundle's
-/// first hand-over, but ahead of the spare copies of a young bundle.
+/// The fixed rank of an addendum's first copy as release 0.3.0 offers it. Both ends of a link must rank alike.
 const ADDENDUM_STEP: u32 = 11;
 
 /// Among bundles that lack custody, those up to this size go first, since one large one can take a short pass whole.
