@@ -19,9 +19,11 @@ const MAX_PLAIN_RUNS: usize = 64;
 pub(crate) trait Packable: Clone + Serialize + DeserializeOwned {}
 impl<T: Clone + Serialize + DeserializeOwned> Packable for T {}
 
+type Entries<K, V> = Vec<(K, V)>;
+
 /// Never empty, and sorted by key.
 enum Run<K, V> {
-    Plain(Vec<(K, V)>),
+    Plain(Entries<K, V>),
     Packed(Box<[u8]>),
 }
 
@@ -54,7 +56,7 @@ pub(crate) struct PackedMap<K, V> {
     /// The runs that were made plain last. Some may have gone since.
     plain: VecDeque<K>,
     /// The packed run that was read last, with its key, since look-ups mostly come in order.
-    last_read: RefCell<(Option<K>, Vec<(K, V)>)>,
+    last_read: RefCell<(Option<K>, Entries<K, V>)>,
 }
 
 impl<K, V> Default for PackedMap<K, V> {
@@ -112,7 +114,7 @@ impl<K: Packable + Ord + Copy, V: Packable> PackedMap<K, V> {
     }
 
     /// Makes a run plain, or starts one.
-    fn open(&mut self, start: K) -> &mut Vec<(K, V)> {
+    fn open(&mut self, start: K) -> &mut Entries<K, V> {
         if !matches!(self.runs.get(&start), Some(Run::Plain(_))) {
             if self.plain.len() == MAX_PLAIN_RUNS
                 && let Some(oldest) = self.plain.pop_front().and_then(|oldest| self.runs.get_mut(&oldest))

@@ -844,7 +844,7 @@ impl Replica {
                 self.transit.take_disproof(&mut *self.cx.disk, &self.membership, &disproof)
             }
             SyncMessage::Got(load) => self.note_got(id, load),
-            SyncMessage::Stale(request) => exchange.rescue.request = Some(request),
+            SyncMessage::Stale(request) => exchange.rescue.take_request(&*self.cx.disk, &self.log, request),
             SyncMessage::Refresh(refresh) => self.take_rescue(id, *refresh)?,
             SyncMessage::RefreshInChunks(list) => {
                 let whole = self.rescue.take_list(&mut self.cx, &mut self.links, id, list)?;

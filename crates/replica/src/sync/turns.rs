@@ -59,7 +59,7 @@ impl Exchange {
             || self.has_unplaced_writes()
             || self.loading.backlog_bytes() > 0
             || self.has_leftovers_due()
-            || self.rescue.chunks.has_more()
+            || self.rescue.is_at_work()
             || self.is_sending_writes(now)
     }
 

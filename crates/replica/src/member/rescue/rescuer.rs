@@ -13,13 +13,14 @@ use crate::hub::subscription;
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::Links;
 use crate::link::message::{Contents, Refresh, RefreshRequest, Subscribe, SyncMessage};
-use crate::log::Base;
 use crate::log::indexed::IndexedLog;
+use crate::log::{Base, Sieve, Sifting, Sought};
 use crate::member::{FIRM_LEASES, Missed};
 use crate::storage::log_holes::Holes;
 use crate::storage::rows::encode;
 use crate::sync::Exchanges;
-use crate::version::VersionVector;
+use crate::version::{HighWaterMarks, VersionVector};
+use crate::workers::Pace;
 
 /// The most of its log that a device reads through for one cache.
 const MAX_READ_BYTES: u64 = 24 << 20;
@@ -35,8 +36,43 @@ const ALWAYS_REPLAYED_BYTES: usize = 4 << 10;
 #[derive(Default)]
 pub(crate) struct RescueDue {
     /// It waits here until the camp's hub has had its summaries.
-    pub request: Option<Box<RefreshRequest>>,
+    request: Option<Box<RefreshRequest>>,
+    /// The log is read in steps meanwhile, if there is much of it to read.
+    sieve: Option<Sieve>,
+    pace: Pace,
     pub chunks: Sending,
+}
+
+impl RescueDue {
+    pub fn take_request(&mut self, disk: &dyn Disk, log: &IndexedLog, request: Box<RefreshRequest>) {
+        let (cache, recent) = (&request.cache, recent_base(disk, log));
+        let all = || cache.records().chain(cache.lent.iter().copied());
+        let is_recent = log.peer_meets(&cache.vector, &recent.vector);
+        let may_replay = is_recent && subscription::includes(log, cache);
+        let copied = if may_replay { cache.inexact.clone() } else { all().collect() };
+        let is_remade = |&id: &RecordId| !recent.may_have_updates_to(id) && log.index().exact(disk, log, id).is_none();
+        let (updated, remade) = (all().filter(|_| is_recent).collect(), copied.into_iter().filter(is_remade).collect());
+        let had = &HighWaterMarks::default();
+        let sought =
+            [(&cache.vector, &updated), (&recent.vector, &remade)].map(|(cut, records)| Sought { cut, records, had });
+        let sought = Vec::from_iter(sought.into_iter().filter(|it| !it.records.is_empty()));
+        self.sieve = sought.iter().any(|&it| log.steps_to_sift(it) > 0).then(|| log.sieve(&sought, Default::default()));
+        self.request = Some(request);
+    }
+
+    pub fn is_at_work(&self) -> bool {
+        self.sieve.is_some() || self.chunks.has_more()
+    }
+
+    /// Takes a step if one is due. Returns whether the refresh can now be worked out without decoding much.
+    fn sift(&mut self, cx: &mut Context, log: &IndexedLog) -> bool {
+        let Some(sieve) = &mut self.sieve else { return true };
+        let sifting = if self.pace.is_due(cx) { log.sift(&*cx.disk, sieve, &cx.workers) } else { Sifting::Waiting };
+        if sifting == Sifting::Unfinished {
+            self.pace.note_step(cx);
+        }
+        sifting == Sifting::Finished
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -56,10 +92,12 @@ pub(crate) fn answer_when_free(
     id: LinkId,
 ) -> Option<()> {
     // A cache that got ahead of its hub could be neither answered nor have its writes placed there.
-    if exchanges.get(&id)?.rescue.request.is_none() || exchanges.is_busy_with_a_hub(cx.now, links) {
+    let due = exchanges.get_mut(&id).map(|exchange| &mut exchange.rescue).filter(|due| due.request.is_some())?;
+    if !due.sift(cx, log) || exchanges.is_busy_with_a_hub(cx.now, links) {
         return None;
     }
     let due = &mut exchanges.get_mut(&id)?.rescue;
+    let _sifted = due.sieve.take().map(|sieve| log.rely_on(sieve));
     let rescuer = Rescuer { disk: &*cx.disk, me, log, log_holes };
     let mut answer = rescuer.refresh_for(links.peer(id)?.device, &*due.request.take()?)?;
     // Each record's updates stay in order. Side by side, they make the same chunks however far the log has grown.
