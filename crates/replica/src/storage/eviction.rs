@@ -1,6 +1,6 @@
 //! Making room: what a device lets go of, and when. [`Budget`] says what fits.
 
-use floodline_custody::body_store::{Manifest, spreads};
+use floodline_custody::body_store::{Manifest, is_light, spreads};
 use floodline_disk::Table;
 use floodline_fleet::{Claims, Role};
 
@@ -122,11 +122,15 @@ impl Replica {
         if what != Use::Spare && !self.fits(what, bytes) && !has_looked {
             self.evict(true, bytes);
         }
+        while matches!(what, Use::OwnWrite | Use::SecondCopy)
+            && !self.fits(what, bytes)
+            && self.outbox.compress_next(&mut *self.cx.disk)
+        {}
         // The index can be built again, and a sighting that is refused cannot.
-        for table in [Table::Records, Table::Names] {
+        for (table, least) in [(Table::Records, 0), (Table::Names, self.budget().least_names())] {
             while what == Use::OwnWrite && self.me.role != Role::Shelter && self.budget().is_too_full_to_write(bytes) {
                 let used = self.cx.disk.bytes(table);
-                self.shrink(table, used.saturating_sub(bytes + self.budget().share(1)), true);
+                self.shrink(table, used.saturating_sub(bytes + self.budget().share(1)).max(least), true);
                 if self.cx.disk.bytes(table) >= used {
                     break;
                 }
@@ -156,15 +160,18 @@ impl Replica {
             }
             // Without a lot's empty bundle, no receipt can be given for its updates that have no body.
             _ if bytes <= EMPTY_BUNDLE_BYTES => self.make_room_for(Use::Notice, bytes),
-            Urgency::Spread if self.can_pass_through(bytes + expected) => true,
+            Urgency::Spread if self.can_pass_through(offer, bytes + expected) => true,
             Urgency::Spare | Urgency::Spread => self.fits(Use::Spare, bytes + expected),
             _ => self.make_room_for(Use::Carry, bytes + expected),
         }
     }
 
     /// A busy handheld hub never has room for spare copies, and may be the only way from one route to another.
-    fn can_pass_through(&self, bytes: u64) -> bool {
-        let passing = self.body_store.bundles.values().filter(|manifest| manifest.is_passing_through(self.cx.now));
+    /// Light bundles of edits have a share of their own, since a few heavy bundles would keep hundreds of them out.
+    fn can_pass_through(&self, offer: Offer, bytes: u64) -> bool {
+        let is_edits = matches!(offer.load, Load::Bundle(body_range) if is_light(body_range, offer.bytes));
+        let alike = self.body_store.bundles.iter().filter(|&(&at, it)| is_light(at, it.bytes) == is_edits);
+        let passing = alike.map(|(_, it)| it).filter(|manifest| manifest.is_passing_through(self.cx.now));
         let budget = self.budget();
         self.me.role == Role::Handheld
             && budget.stays_below_full(bytes)
@@ -342,6 +349,25 @@ mod tests {
             let (work, left) = evict(&mut bed);
             assert!(work < 50 && left == if shelter < 3 { 1000 } else { 997 }, "{work} {left}");
         }
+    }
+
+    #[test]
+    fn a_hub_that_has_written_until_it_is_full_still_finds_its_camps_people() {
+        let mut bed = Testbed::new(&[Role::Handheld; 2]);
+        bed.gather();
+        bed.wait(Millis::minutes(3));
+        let hub = bed.devices.iter().position(|it| it.hub.has_members()).unwrap();
+        let ana = bed.create(1 - hub, json!({"name": "Ana Ruiz"}));
+        bed.wait(Millis::minutes(2));
+        let device = &mut bed.devices[hub];
+        device.log.fold_all(&mut device.cx);
+        bed.shrink_disk(hub, 4_000_000, 3);
+        assert!(!bed.devices[hub].make_room_for(Use::OwnWrite, 1000));
+
+        let search = floodline_api::Search { name: "Ana Ruiz".into(), limit: 5, ..Default::default() };
+        let device = &bed.devices[hub];
+        let (matches, _) = device.log.index().search(&*device.cx.disk, &device.log, &search);
+        assert!(matches.iter().any(|found| found.record == ana));
     }
 
     #[test]
