@@ -229,6 +229,12 @@ impl Log {
         self.cores_in(position.into()).next().is_some()
     }
 
+    /// The district that keeps the segment with that position, if the log has its core and no border carrier keeps it.
+    pub fn home_of_core(&self, position: Position) -> Option<DistrictId> {
+        let (_, span) = self.cores_in(position.into()).next()?;
+        self.core_homes.iter().find(|(_, ends)| ends.contains(&span.end())).map(|(&home, _)| home)
+    }
+
     /// The core whose last position is `end`.
     pub fn core_ending_at(&self, end: Position) -> Option<Offset> {
         self.cores.get(&end).copied()
@@ -258,7 +264,7 @@ impl Log {
     }
 
     /// The item that has the summary at that position: a segment or an entry if there is one, and otherwise a core.
-    pub(super) fn holder_of(&self, position: Position) -> Option<(Offset, Span)> {
+    pub fn holder_of(&self, position: Position) -> Option<(Offset, Span)> {
         self.overlapping(position.into()).next().or_else(|| self.cores_in(position.into()).next())
     }
 

@@ -2,6 +2,7 @@
 //! A log whose floor has given way is sealed for the last time here, and started again.
 
 use floodline_disk::Table;
+use floodline_fleet::Role;
 use floodline_record::Writer;
 use rand_chacha::rand_core::RngCore;
 
@@ -29,8 +30,23 @@ pub(crate) const URGENT_SEAL: Millis = Millis::seconds(1);
 /// In a divided fleet each segment costs about 200 bytes on every link of the province, which is thirty summaries. So a
 /// write that is made during a vehicle's visit waits for the next one, unless the vehicle stays for this long.
 const PARKED_AFTER: Millis = Millis::minutes(5);
+/// A phone that arrives from another camp is its own hub at first, and joins this camp well within this time.
+const JOINED_AFTER: Millis = Millis::minutes(1);
 /// And this soon, while the camp has to rely on a keeper that takes segments only.
 pub(crate) const LEAN_SEAL: Millis = Millis(500);
+
+fn is_to_a(link: &Link, role: Role) -> bool {
+    link.peer.as_ref().is_some_and(|peer| peer.role == role)
+}
+
+/// How long a visitor must stay to be given what is written meanwhile. Nothing if the peer is no visitor.
+fn patience_with(link: &Link) -> Option<Millis> {
+    match link.peer.as_ref().filter(|peer| peer.bond == Bond::Far)?.role {
+        Role::Shelter => None,
+        Role::Handheld => Some(JOINED_AFTER),
+        Role::Truck | Role::Drone => Some(PARKED_AFTER),
+    }
+}
 
 impl Replica {
     /// Adds a whole entry to the log.
@@ -63,7 +79,10 @@ impl Replica {
         let far = far.filter_map(|(id, _)| self.links.get(id));
         // Writes that were made before the contact have been held up already, and tend to come in numbers.
         let age = Millis::seconds(self.cx.wall.0.saturating_sub(entry.write.update.at.0).clamp(0, 86_400) as u64);
-        let can_wait = |link: &Link| !is_urgent && age <= self.cx.now - link.opened && self.can_keep_writes_from(link);
+        let is_fresh = |link: &Link| age <= self.cx.now - link.opened || crate::knob("OLD_WAITS", 0) == 1;
+        let can_wait = |link: &Link| {
+            !is_urgent && self.can_keep_writes_from(link) && (is_fresh(link) || is_to_a(link, Role::Handheld))
+        };
         if let Some(opened) = far.filter(|link| !can_wait(link)).map(|link| link.opened).max() {
             let pause = if self.cx.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 };
             self.cx.timers.set(Timer::Seal, self.last_seal + if is_urgent { URGENT_SEAL } else { pause });
@@ -74,22 +93,20 @@ impl Replica {
         Ok(())
     }
 
-    /// Whether the peer is a vehicle in a divided fleet, and this camp's writes are on three disks without it.
-    fn can_keep_writes_from(&self, link: &Link) -> bool {
-        let is_a_vehicle = link.is_far() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
-        is_a_vehicle && self.districts.is_divided() && self.hub.keepers.len() >= COPIES - 1
+    /// Whether the peer is a visitor in a divided fleet, and this camp's writes are on three disks without it.
+    pub(crate) fn can_keep_writes_from(&self, link: &Link) -> bool {
+        patience_with(link).is_some() && self.districts.is_divided() && self.hub.keepers.len() >= COPIES - 1
     }
 
     /// Seals what has been written during a vehicle's visit, once that has lasted. It is called in every poll, since a timer
     /// for sealing would ring after the vehicle had gone.
     pub(crate) fn seal_for_parked_vehicles(&mut self) {
-        let mut visitors = self.exchanges.keys().filter_map(|id| self.links.get(id)?.peer.as_ref());
+        let visitors = self.exchanges.keys().filter_map(|id| self.links.get(id));
         if self.districts.is_divided()
             && !self.districts.is_headquarters()
-            && visitors.any(|peer| peer.bond == Bond::Far && peer.role.is_vehicle())
+            && let Some(due) = visitors.filter_map(|it| Some(self.last_seal.max(it.opened) + patience_with(it)?)).min()
             && self.cx.disk.bytes(Table::Loose) > 0
         {
-            let due = self.last_seal + PARKED_AFTER;
             if self.cx.now >= due { self.seal_all() } else { self.cx.timers.set(Timer::Offer, due) }
         }
     }

@@ -39,6 +39,8 @@ use crate::{LinkId, Millis};
 const ROUTES: &[u8] = b"routes";
 /// The most of its members' writes that a hub asks about in a district with enough shelters, which takes about 100 bytes.
 const MAX_AWAITED_AT_HOME: usize = 8;
+/// The most positions for which one device sends for receipts. Release 0.3.0 heeds only the first eight.
+const MAX_SENT_FOR: usize = 16;
 
 impl Districts {
     /// The versions that this device lists to a peer, or with `None`, to any. Each hears of its own notices, which is how
@@ -86,6 +88,8 @@ pub(crate) struct Scoping {
     asking: Asking,
     ask_details: AskDetails,
     receipt_requests: ReceiptRequests,
+    /// Positions that this hub's members await, each with the other district that has its receipts, if that is known.
+    awaited_abroad: Vec<(BodyRange, Option<DistrictId>)>,
     pub completion: Completion,
     /// The bundles whose receipts may have to come from other districts.
     awaited: Vec<BodyRange>,
@@ -169,6 +173,10 @@ impl Scoping {
                 let placed_in = membership.first_district(body_range.span.stream.0.device);
                 placed_in.map_or(Audience::Fleet, |district| self.audience_to(districts, district))
             });
+            let audience = |home: Option<_>| home.map_or(Audience::Fleet, |it| self.audience_to(districts, it));
+            let awaited = Vec::from_iter(self.awaited_abroad.iter().map(|&(at, home)| (at, audience(home))));
+            self.ask_details.receipts.extend(awaited);
+            self.ask_details.receipts.truncate(MAX_SENT_FOR);
             let carriers = districts.border_carriers_if_needed(cx.now);
             let mut asking = std::mem::take(&mut self.asking);
             asking.review(cx, asks, |body| {
@@ -187,6 +195,38 @@ impl Scoping {
 
     pub fn asks_for_receipts(&self) -> bool {
         !self.ask_details.receipts.is_empty()
+    }
+
+    /// This hub leaves some writes at positions that were given elsewhere. It sends for the receipts of those `samples` that
+    /// other districts keep, in place of any that it sent for before.
+    pub fn await_receipts(
+        &mut self,
+        cx: &mut Context,
+        around: Surroundings,
+        gossip: &GossipState,
+        samples: Vec<BodyRange>,
+    ) {
+        let Surroundings { log, membership, districts } = around;
+        let home = |at: BodyRange| {
+            let by_receipts = || {
+                gossip.holders(at).find_map(|holder| match gossip.audience_of_receipts(holder)? {
+                    &Audience::District(district) => Some(district),
+                    _ => None,
+                })
+            };
+            // The map does not know of hubs that have moved.
+            log.home_of_core(at.span.end())
+                .or_else(by_receipts)
+                .or_else(|| membership.first_district(at.span.stream.0.device))
+        };
+        let abroad =
+            samples.into_iter().map(|at| (at, home(at))).filter(|&(_, it)| it.is_none() || it != districts.own());
+        let mut abroad = Vec::from_iter(abroad.take(crate::knob("ASKS", MAX_SENT_FOR as u64) as usize));
+        abroad.sort_unstable();
+        if self.awaited_abroad != abroad {
+            self.awaited_abroad = abroad;
+            cx.timers.set(Timer::PublishAsks, cx.now);
+        }
     }
 
     /// A member has lost these writes with its disk, and may want to release their records.
@@ -293,12 +333,20 @@ impl Scoping {
         districts.is_short = membership.has_few_shelters()
             || districts.learner.served().any(|district| exports::is_short(gossip, membership, district));
         self.awaited = exports::unsettled(districts, gossip, membership, body_store, cx.now);
+        let sent_for = BTreeSet::from_iter(self.awaited_abroad.iter().map(|&(at, _)| at));
+        let writes = Vec::from_iter(writes);
+        let still_awaited = BTreeSet::from_iter(writes.iter().copied().filter(|it| sent_for.contains(it)));
         // At home the receipts usually come unasked. The answer for a few writes is whole volumes, which cover many more.
         let most = if districts.is_short || districts.own().is_none() { MAX_AWAITED } else { MAX_AWAITED_AT_HOME };
-        self.awaited.extend(writes.filter(|&body_range| !body_store.held().covers(body_range)).take(most));
+        self.awaited.extend(writes.into_iter().filter(|&body_range| !body_store.held().covers(body_range)).take(most));
         self.receipt_requests.review(cx, |at| gossip.holders_of(membership, at).is_custodied());
+        if self.awaited_abroad.extract_if(.., |(at, _)| !still_awaited.contains(at)).count() > 0 {
+            // Other writes of those streams may take their places.
+            cx.timers.set(Timer::Roundup, cx.now);
+            cx.timers.set(Timer::PublishAsks, cx.now + Millis::seconds(1));
+        }
         let askers = gossip.asks().keys().filter(|&&asker| !membership.is_revoked(asker));
-        let wanted = askers.flat_map(|&asker| gossip.receipts_wanted(asker, districts.own()).take(MAX_AWAITED_AT_HOME));
+        let wanted = askers.flat_map(|&asker| gossip.receipts_wanted(asker, districts.own()).take(MAX_SENT_FOR));
         self.awaited.extend(wanted.filter(|&at| gossip.holders_of(membership, at).standing() < Standing::Settled));
         // Some may never settle, and must not keep the newest from being asked about.
         let excess = self.awaited.len().saturating_sub(MAX_AWAITED);

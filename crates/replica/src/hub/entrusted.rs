@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use floodline_disk::Disk;
 
+use super::other_positions::OtherPositions;
 use crate::Millis;
 use crate::context::Context;
 use crate::member::STUCK_AFTER;
@@ -18,11 +19,17 @@ pub(crate) struct Entrusted {
     /// Since a contact last brought all the receipts that it had. Time counts against a holder only up to then, because a
     /// camp that is cut off cannot tell what the holder has done.
     news: Wait,
+    pub other_positions: OtherPositions,
 }
 
 impl Entrusted {
     pub fn open(disk: &dyn Disk) -> Self {
-        Self { positions: Waits::open(disk, "holders"), oldest: None, news: Wait::open(disk, "receipts") }
+        Self {
+            positions: Waits::open(disk, "holders"),
+            oldest: None,
+            news: Wait::open(disk, "receipts"),
+            other_positions: OtherPositions::open(disk),
+        }
     }
 
     pub fn note_news(&mut self, cx: &mut Context) {

@@ -7,11 +7,13 @@ use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, RecordId, UpdateId};
 
+use super::other_positions::{Unproved, samples};
+use super::turns::turn_of;
 use crate::bodies::BodyStore;
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
 use crate::custody::{COPIES, Holders, Receipt, Standing};
-use crate::districts::Districts;
+use crate::districts::{Districts, Surroundings};
 use crate::gossip::state::{GossipState, Topic};
 use crate::hub::{Hub, signer};
 use crate::link::fault::Fault;
@@ -92,6 +94,10 @@ impl Ledger {
         let mut spans = spans_of(confirmed.filter(|it| tails.get(&it.stream).is_none_or(|&from| it.n < from)));
         spans.extend(tails.into_iter().map(|(stream, first)| Span { stream, first, last: u32::MAX }));
         spans
+    }
+
+    pub fn has(&self, writer: LinkId, id: UpdateId, position: Position) -> bool {
+        Lane::BOTH.into_iter().any(|lane| self.awaited.get(&(lane, position, writer)).is_some_and(|it| it.0 == id))
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = BodyRange> {
@@ -467,6 +473,30 @@ impl Replica {
             self.cx.timers.set(Timer::Roundup, self.cx.now + ROUNDUP_DELAY);
         }
         let is_from_afar = |key: &&Key| self.membership.camp_of(key.1.stream.0.device) != self.me.camp;
+        if self.membership.is_divided() && crate::knob("PATIENT", 1) == 1 {
+            // A hub of this camp that has vanished has taken its writes nowhere. A phone that is alone may have left it.
+            let is_elsewhere = |key: &&Key| {
+                let Position { stream, .. } = key.1;
+                (is_from_afar(key) || !self.hub.has_members())
+                    && stream.0.device != self.me.device
+                    && !self.membership.is_lost(stream.0.device)
+            };
+            let unproved = unheld.iter().filter(is_elsewhere).map(|&key @ (lane, position, link)| {
+                let (id, told) = ledger.awaited[&key];
+                let standing = (self.hub.link_to(id.writer.device) == Some(link)).then_some(told);
+                (key, Unproved { position, lane, standing, is_shown: self.log.heads().has(id) })
+            });
+            let unproved = Vec::from_iter(unproved);
+            let left = self.entrusted.other_positions.review(&mut self.cx, turn_of(self.me.device), unproved);
+            left.iter().for_each(|(key, _)| _ = unheld.remove(key));
+            let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
+            self.scoping.await_receipts(&mut self.cx, around, &self.gossip, samples(left.iter().map(|(_, it)| it)));
+            // This device's own copy is the one to place, and it does not ask its members for theirs.
+            unheld.retain(|key @ &(.., link)| {
+                let id = ledger.awaited[key].0;
+                link == LOCAL || !self.waiting.has(id) || self.hub.link_to(id.writer.device) == Some(link)
+            });
+        }
         let brought = Vec::from_iter(unheld.iter().filter(is_from_afar).map(|key| (key.2, ledger.awaited[key].0)));
         let unheld = ledger.held_at_no_position(&unheld);
         brought.into_iter().for_each(|(member, write)| self.hub.note_brought(member, write));

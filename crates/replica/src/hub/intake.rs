@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 use floodline_disk::Disk;
 use floodline_record::UpdateId;
 
-use super::placed_elsewhere::turn_of;
-use super::waiting::Wait;
+use super::waiting::{Source, Wait};
 use super::whole_copies::Progress;
 use crate::bodies::BodyStore;
 use crate::camp::election::Duty;
@@ -144,19 +143,38 @@ impl Replica {
         }
         if self.hub.take_if_stray(from, id, &self.membership, self.me.camp) {
             if !known {
-                self.waiting.put_stray(&mut *self.cx.disk, handed, turn_of(self.me.device, self.cx.now));
+                self.waiting.put_stray(&mut self.cx, handed, self.me.device);
             }
             return Ok(true);
         }
-        if can_place(&self.duty, &self.log, id, &Wait::of(&handed)) {
+        let is_from_writer = self.hub.link_to(id.writer.device) == Some(from);
+        let is_writers_choice =
+            !is_from_writer && self.links.peer(from).is_some_and(|it| it.device == id.writer.device);
+        let is_entrusted = self.waiting.turns.take_entrusted(id) || from == crate::link::LOCAL;
+        let is_own_turn = !self.membership.is_divided()
+            || self.hub.link_to(id.writer.device).is_some()
+            || ((is_entrusted || is_writers_choice) && !self.log.heads().has(id));
+        let is_ready = can_place(&self.duty, &self.log, id, &Wait::of(&handed));
+        if is_ready && (is_own_turn || self.waiting.admits_out_of_turn(id, self.cx.now)) {
             self.hub.pass_to_stragglers(&mut self.cx, &self.log, self.duty, &mut self.links, &self.exchanges, &handed);
             self.place(Some(from), handed);
             self.place_waiting();
             return Ok(true);
         }
-        let is_from_writer = self.hub.link_to(id.writer.device) == Some(from);
+        if is_ready {
+            // The review defers it.
+            self.cx.timers.set(Timer::Review, self.cx.now);
+        }
         if !known || (is_from_writer && self.waiting.is_carried(id)) {
             self.waiting.put(&mut *self.cx.disk, handed, None);
+            self.waiting.note_source(
+                id,
+                match (is_from_writer, is_writers_choice) {
+                    (true, _) => Source::Member,
+                    (_, true) => Source::StuckWriter,
+                    _ => Source::Holder,
+                },
+            );
             self.hub.whole_copies.prune(|write| self.waiting.has_unplaced(write));
             for to in self.hub.holders_of_waiting(
                 &self.log,
@@ -178,8 +196,11 @@ impl Replica {
     }
 
     pub(crate) fn place_waiting(&mut self) {
-        // The summaries that are still to come may show that another holder has placed a carried write.
-        let defers_carried = !self.waiting.is_empty() && self.exchanges.expect_summaries(self.cx.now, &self.links);
+        // The summaries that are still to come may show that another holder has placed a write. Each would also cut short the
+        // segment of those that were placed before it came.
+        if self.waiting.is_empty() || self.exchanges.expect_summaries(self.cx.now, &self.links) {
+            return;
+        }
         loop {
             // The rest waits for the next commit.
             if self.placed_from_waiting >= self.budget().movable_bytes() {
@@ -188,10 +209,13 @@ impl Replica {
             if self.hub.unreleased.is_ahead_of_keepers() {
                 return self.cx.timers.set(Timer::Review, self.cx.now + CATCH_UP_WITHIN);
             }
-            let ready = self.waiting.first_ready(&self.log, |id, wait| {
-                !(defers_carried && self.waiting.is_carried(id)) && can_place(&self.duty, &self.log, id, wait)
-            });
-            let Some(handed) = ready.and_then(|id| self.waiting.load(&*self.cx.disk, id)) else { return };
+            let ready = self.waiting.first_ready(&self.log, |id, wait| can_place(&self.duty, &self.log, id, wait));
+            let Some(id) = ready else { return };
+            let is_left_to_others = self.membership.is_divided() && self.hub.link_to(id.writer.device).is_none();
+            if is_left_to_others && self.waiting.defer_unless_due(&self.cx, &self.log, id, self.me.device) {
+                continue;
+            }
+            let Some(handed) = self.waiting.load(&*self.cx.disk, id) else { return };
             self.placed_from_waiting += handed.write.bytes();
             self.place(None, handed);
         }

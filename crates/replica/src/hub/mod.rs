@@ -15,6 +15,7 @@ pub(crate) mod intake;
 mod keepers;
 mod last_copies;
 mod lost_spans;
+mod other_positions;
 mod own_bodies;
 mod own_receipts;
 mod parts;
@@ -26,6 +27,7 @@ mod runs;
 mod scaling_tests;
 mod second_holders;
 pub(crate) mod subscription;
+mod turns;
 mod unshown;
 mod waiting;
 mod watchers;
@@ -251,7 +253,7 @@ impl Hub {
 impl Replica {
     pub(crate) fn took_office(&mut self) {
         if self.me.role == Role::Handheld {
-            self.waiting.defer_strays(&self.membership, self.me.device, self.cx.now);
+            self.waiting.defer_strays(&self.cx, &self.membership, self.me.device);
         }
         self.hand_in();
         self.ask_again();
@@ -283,6 +285,7 @@ impl Replica {
         for (write, _) in Vec::from_iter(self.waiting.unplaced_from(device)).into_iter().rev() {
             self.links.send(&mut self.cx, id, ToMember::Taken(write, None));
         }
+        self.waiting.note_writer_here(&mut self.cx, device);
         if walker {
             self.scores.learn(&reach, self.cx.now);
         }

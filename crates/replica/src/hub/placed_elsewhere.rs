@@ -11,39 +11,27 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use floodline_disk::Disk;
 use floodline_fleet::CampId;
 use floodline_record::{DeviceId, UpdateId};
 
+use super::turns::FEW_WRITES;
+use super::waiting::list_kept;
 use super::{Hub, Waiting};
+use crate::LinkId;
 use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::context::Context;
 use crate::custody::holdings::Lane;
-use crate::log::{Log, Segment};
+use crate::link::Links;
+use crate::log::{Handed, Log, Segment};
 use crate::membership::Membership;
 use crate::storage::budget::{Budget, Use};
-use crate::storage::rows::{encode, fingerprint};
+use crate::storage::rows::encode;
 use crate::timers::Timer;
 use crate::version::{Position, Span};
-use crate::{LinkId, Millis};
 
-/// Time for a core to reach the camp that a write was carried from, and for that camp's segment to come back.
-const SEGMENT_COMES_WITHIN: Millis = Millis::hours(48);
-/// Placing this many writes again costs every link of the province about a kilobyte, which is less than a long wait may.
-const FEW_WRITES: usize = 64;
-/// The least and the most that a holder leaves more than a few. Such a backlog fills passes, and so makes all news slower.
-const LONG_DEFERRAL: (Millis, Millis) = (Millis::hours(4 * 24), Millis::hours(8 * 24));
 /// Bounds a hub's memory of what one member has brought.
 const MAX_BROUGHT: usize = 1 << 17;
-/// Deferrals end together at this interval, so that their writes share a segment.
-const DEFERRALS_END_EVERY: Millis = Millis::hours(6);
-
-/// When this device's turn comes to place a backlog that it defers now. One position in a district is enough, so
-/// holders take different turns, and the first one's segment relieves the rest.
-pub(super) fn turn_of(device: DeviceId, now: Millis) -> Millis {
-    let (least, most) = LONG_DEFERRAL;
-    let latest = now + most - Millis(u64::from_le_bytes(fingerprint(&device)) % (most - least).0);
-    latest - Millis(latest.0 % DEFERRALS_END_EVERY.0)
-}
 
 /// Other devices' writes that a member has from elsewhere, and has been asked for.
 #[derive(Default)]
@@ -83,41 +71,54 @@ impl Hub {
 impl Waiting {
     /// A phone has become a hub, as each does for a while when its camp scatters. What it kept of posted phones' writes
     /// are strays, except for those that their writers now hand in again.
-    pub(super) fn defer_strays(&mut self, membership: &Membership, me: DeviceId, now: Millis) {
+    pub(super) fn defer_strays(&mut self, cx: &Context, membership: &Membership, me: DeviceId) {
         let is_posted = |id: UpdateId| membership.camp_of(id.writer.device) != membership.camp_of(me);
-        let kept = self.unplaced().filter(|&(id, wait)| is_posted(id) && !wait.was_deferred);
+        let kept = self.unplaced().filter(|&(id, wait)| is_posted(id) && !wait.is_due);
         let strays = Vec::from_iter(kept.map(|(id, _)| id));
         if membership.is_divided() && strays.len() > FEW_WRITES {
-            strays.into_iter().for_each(|id| self.note_stray(id, turn_of(me, now)));
+            strays.into_iter().for_each(|id| self.note_stray(cx, id, me));
         }
     }
 
-    /// Until when this device leaves a carried write that it finds shown now.
-    pub(super) fn end_of_deferral(&self, me: DeviceId, now: Millis) -> Millis {
-        if self.len() > FEW_WRITES { turn_of(me, now) } else { now + SEGMENT_COMES_WITHIN }
-    }
-
-    /// Frees the writes that have been left long enough. Returns the whole segments that have some of them, and came first.
-    pub(crate) fn review_deferrals(
-        &mut self,
-        cx: &mut Context,
-        log: &Log,
-        membership: &Membership,
-        me: DeviceId,
-    ) -> Vec<Arc<Segment>> {
-        if membership.is_divided() {
-            self.defer_shown(log, self.end_of_deferral(me, cx.now));
-        }
-        let ended = self.end_deferrals(cx.now);
+    /// Frees the writes that have been left long enough. Returns the segments and cores that have newly deferred writes, and
+    /// came before them.
+    pub(crate) fn review_deferrals(&mut self, cx: &mut Context, log: &Log, links: &mut Links) -> Vec<Arc<Segment>> {
+        let (ended, unlocated) = self.end_deferrals(cx.now);
         if !ended.is_empty() {
             cx.timers.set(Timer::Review, cx.now);
+            links.upstream.into_iter().for_each(|hub| list_kept(cx, links, hub, &Vec::from_iter(ended.clone())));
         }
-        let positions = log.positions_of(&*cx.disk, &ended, |_| true).into_iter();
-        let segments = BTreeSet::from_iter(positions.flat_map(|(.., position)| log.segments_in(position.into())));
-        segments.into_iter().filter_map(|(offset, _)| log.contents(&*cx.disk, offset)).collect()
+        let positions = log.positions_of(&*cx.disk, &unlocated, |_| true).into_iter();
+        let items = BTreeSet::from_iter(positions.filter_map(|(.., position)| Some(log.holder_of(position)?.0)));
+        items.into_iter().filter_map(|offset| log.contents(&*cx.disk, offset)).collect()
     }
 
-    /// Moves the carried writes that are in a whole `segment` into bundles. Returns where each now is.
+    /// The writes with no position that a segment or a core has, and that are to be `left_there`.
+    pub(super) fn find_in(
+        &mut self,
+        disk: &dyn Disk,
+        membership: &Membership,
+        segment: &Segment,
+        is_left_there: impl Fn(UpdateId, Position) -> bool,
+    ) -> Vec<(Position, Handed)> {
+        let (stream, mut found) = (segment.span.stream, Vec::new());
+        // Receipts for a position in a forked stream may be for another write.
+        let is_sound = (segment.cut.is_empty() || segment.is_core()) && !membership.forked.contains(&stream);
+        for (n, update) in segment.entries().filter(|_| is_sound) {
+            let (id, position) = (update.id, Position { stream, n });
+            // One that is due has been left at a position for long enough, but a whole segment makes a bundle of it.
+            let is_open = self.has_unplaced(id) && (segment.cut.is_empty() || !self.is_due(id));
+            match (is_open && is_left_there(id, position)).then(|| self.load(disk, id)).flatten() {
+                Some(handed) if update.is_copy_of(&handed.write.update) => found.push((position, handed)),
+                // Its writer has signed two updates with one id, and only a position for each can show that.
+                Some(_) => self.make_due(id),
+                None => {}
+            }
+        }
+        found
+    }
+
+    /// Moves into bundles as many as there is room for of the writes that were `found` in a segment, if that is whole.
     pub(super) fn store(
         &mut self,
         cx: &mut Context,
@@ -125,17 +126,15 @@ impl Waiting {
         body_store: &mut BodyStore,
         budget: Budget,
         segment: &Segment,
-    ) -> Vec<(UpdateId, Lane, Position)> {
-        let mut stored = Vec::new();
-        let mut moved = 0;
-        let carried = segment.entries().filter(|(_, it)| self.is_carried(it.id) && self.has_unplaced(it.id));
-        let writes: Vec<_> = carried
-            .filter_map(|(n, update)| {
-                Some((n, self.load(&*cx.disk, update.id)?.write)).filter(|(_, write)| write.update == *update)
-            })
+        found: &[(Position, Handed)],
+    ) -> BTreeSet<UpdateId> {
+        let (mut stored, mut moved) = (BTreeSet::new(), 0);
+        let writes: Vec<_> = found
+            .iter()
+            .map(|(position, handed)| (position.n, &handed.write))
             .take_while(|(_, write)| {
                 moved += write.bytes();
-                moved <= budget.movable_bytes() && budget.fits(Use::Carry, moved)
+                segment.cut.is_empty() && moved <= budget.movable_bytes() && budget.fits(Use::Carry, moved)
             })
             .collect();
         for run in writes.chunk_by(|(one, _), (next, _)| one + 1 == *next) {
@@ -152,9 +151,9 @@ impl Waiting {
                     body_store.store_bundle(&mut *cx.disk, range, &bytes, &bodies, Provenance::Spare, cx.now);
                 }
             }
-            for (n, write) in run {
+            for (_, write) in run {
                 self.remove_duplicate(&mut *cx.disk, write.update.id);
-                stored.push((write.update.id, Lane::of(&write.update), Position { stream: span.stream, n: *n }));
+                stored.insert(write.update.id);
             }
         }
         stored
@@ -167,9 +166,10 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+    use crate::Millis;
+    use crate::hub::turns::{DEFERRALS_END_EVERY, LONG_DEFERRAL, ROUND_TRIP};
     use crate::link::LOCAL;
     use crate::link::message::SyncMessage;
-    use crate::log::Handed;
     use crate::testbed::{Testbed, noise};
 
     const PHONE: usize = 0;
@@ -244,12 +244,6 @@ mod tests {
     }
 
     #[test]
-    fn holders_take_different_turns() {
-        let turns = BTreeSet::from_iter((1..=8).map(|device| turn_of(DeviceId(device), Millis(0))));
-        assert!(turns.len() > 4, "{turns:?}");
-    }
-
-    #[test]
     fn a_carried_write_that_a_core_shows_is_placed_again_only_if_its_camp_stays_silent() {
         const OLD_HUB: usize = 3;
         const TRUNK: usize = 4;
@@ -274,7 +268,7 @@ mod tests {
             if is_camp_heard {
                 bed.meet(CARRIER, HUB);
             }
-            bed.skip(SEGMENT_COMES_WITHIN + Millis::hours(1));
+            bed.skip(ROUND_TRIP + Millis::hours(1));
             assert_eq!(placed(&bed), u32::from(!is_camp_heard));
             assert!(bed.devices[CARRIER].waiting.is_empty());
         }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use self::queues::Queues;
 use super::runs::Runs;
+use super::turns::{ROUND_TRIP, Turns, turn_of};
 use super::whole_copies::Progress;
 use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::camp::discovery::Hearing;
@@ -25,13 +26,14 @@ use crate::hub::Hub;
 use crate::index::Mentions;
 use crate::link::Links;
 use crate::link::fault::Fault;
-use crate::link::message::{Awaited, Bond, Message, SyncMessage, ToMember};
+use crate::link::message::{Awaited, Bond, Message, SyncMessage, ToHub, ToMember};
 use crate::log::indexed::IndexedLog;
 use crate::log::{Handed, Log, Segment};
 use crate::member::STUCK_AFTER;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, encode};
 use crate::sync::Exchanges;
+use crate::sync::placed::Claim;
 use crate::timers::Timer;
 use crate::version::{Position, VersionVector};
 use crate::waits::{Elapsed, Waits};
@@ -60,6 +62,19 @@ pub(crate) struct Waiting {
     unplaced_since: Waits<UpdateId>,
     /// How many have been taken in since this start.
     taken: u64,
+    pub turns: Turns,
+    /// The deferred writes that the log has, and whose positions have yet to be looked up.
+    unlocated: BTreeSet<UpdateId>,
+}
+
+/// Who handed a write to this device. A restart forgets it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Source {
+    /// Its writer, as a member of this hub.
+    Member,
+    /// Its writer, which has no hub that can place it.
+    StuckWriter,
+    Holder,
 }
 
 pub(super) struct Wait {
@@ -83,8 +98,9 @@ pub(super) struct Wait {
     carriers: usize,
     /// Until then it is left for its writer's hub to place.
     deferred_until: Option<Millis>,
-    /// No write is deferred twice.
-    pub was_deferred: bool,
+    /// Its turn has come, so it is placed as soon as it can be.
+    pub is_due: bool,
+    source: Source,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,7 +126,8 @@ impl Wait {
             deliveries: None,
             carriers: 0,
             deferred_until: None,
-            was_deferred: false,
+            is_due: false,
+            source: Source::Holder,
         }
     }
 }
@@ -119,8 +136,18 @@ impl Waiting {
     pub fn open(disk: &dyn Disk) -> Self {
         let (writes, runs) = Default::default();
         let unplaced_since = Waits::open(disk, "dependencies");
-        let mut waiting =
-            Self { writes, runs, has_gained: true, has_lost: false, has_new_mark: false, unplaced_since, taken: 0 };
+        let (turns, unlocated) = (Turns::open(disk), BTreeSet::new());
+        let mut waiting = Self {
+            writes,
+            runs,
+            has_gained: true,
+            has_lost: false,
+            has_new_mark: false,
+            unplaced_since,
+            taken: 0,
+            turns,
+            unlocated,
+        };
         disk.each(Table::Waiting, &[], |_, row: Row| waiting.remember(row));
         waiting
     }
@@ -248,6 +275,7 @@ impl Waiting {
         let (has_gained, has_lost) = (std::mem::take(&mut self.has_gained), std::mem::take(&mut self.has_lost));
         if has_gained || has_lost {
             self.unplaced_since.keep_only(cx, Vec::from_iter(self.unplaced_ids()));
+            self.turns.note_time(cx, self.writes.unplaced(..).map(|(id, wait)| (id, wait.deferred_until.is_some())));
         }
         if has_lost {
             // A run still names the pasts of its writes that have been given positions elsewhere.
@@ -257,28 +285,94 @@ impl Waiting {
         self.runs.note_change_to_all();
     }
 
-    /// Returns the writes whose deferrals have ended.
-    pub(super) fn end_deferrals(&mut self, now: Millis) -> BTreeSet<UpdateId> {
-        self.writes.end_deferrals(now)
+    /// Ends the deferrals whose turns have come. Returns those writes, and then the ones to look up in the log.
+    pub(super) fn end_deferrals(&mut self, now: Millis) -> (BTreeSet<UpdateId>, BTreeSet<UpdateId>) {
+        (self.writes.end_deferrals(now), std::mem::take(&mut self.unlocated))
+    }
+
+    pub(super) fn note_source(&mut self, id: UpdateId, source: Source) {
+        self.writes.change(id, |wait| wait.source = source);
     }
 
     /// Keeps a write that a member has brought from another camp. It has had its carriers there.
-    pub(super) fn put_stray(&mut self, disk: &mut dyn Disk, handed: Handed, until: Millis) {
+    pub(super) fn put_stray(&mut self, cx: &mut Context, handed: Handed, me: DeviceId) {
         let id = handed.write.update.id;
-        self.put(disk, handed, None);
-        self.note_stray(id, until);
+        self.put(&mut *cx.disk, handed, None);
+        self.note_stray(cx, id, me);
     }
 
-    pub(super) fn note_stray(&mut self, id: UpdateId, until: Millis) {
-        self.writes.change(id, |wait| {
-            wait.deliveries = Some(COPIES - 1);
-            (wait.deferred_until, wait.was_deferred) = (Some(until), true);
-        });
+    pub(super) fn note_stray(&mut self, cx: &Context, id: UpdateId, me: DeviceId) {
+        self.writes.change(id, |wait| wait.deliveries = Some(COPIES - 1));
+        self.defer(cx, id, turn_of(me));
     }
 
-    /// Defers each carried write that the log has. This happens once to a write.
-    pub(super) fn defer_shown(&mut self, log: &Log, until: Millis) {
-        self.writes.defer_within(log.heads(), until);
+    fn defer(&mut self, cx: &Context, id: UpdateId, length: Millis) {
+        let until = self.turns.end_of(id, length, cx);
+        self.writes.change(id, |wait| wait.deferred_until = Some(until));
+        self.unlocated.insert(id);
+        self.has_gained = true;
+    }
+
+    /// Whether a write that another device should place may be placed here all the same, as one of a few.
+    pub(super) fn admits_out_of_turn(&mut self, id: UpdateId, now: Millis) -> bool {
+        let others = self.writes.count_unplaced() - usize::from(self.has_unplaced(id));
+        self.turns.admits_one_of_few(others, now)
+    }
+
+    /// A write could be placed, but its writer is not a member of this hub. Returns whether it has been deferred, with that
+    /// writer's other writes.
+    pub(super) fn defer_unless_due(&mut self, cx: &Context, log: &Log, id: UpdateId, me: DeviceId) -> bool {
+        let Some(&Wait { is_due, source, .. }) = self.writes.get(id) else { return false };
+        let is_news = !log.heads().has(id);
+        if is_due
+            || (is_news
+                && (source == Source::StuckWriter
+                    || (source == Source::Member && crate::knob("FIRST", 0) == 1)
+                    || crate::knob("ALL", 0) == 1))
+            || self.admits_out_of_turn(id, cx.now)
+        {
+            return false;
+        }
+        // The hub that had them from their writer goes first, since the writer may only be switched off.
+        let length = if is_news && source == Source::Member { ROUND_TRIP } else { turn_of(me) };
+        let open = self.unplaced_by(id.writer).filter(|(_, wait)| wait.deferred_until.is_none() && !wait.is_due);
+        Vec::from_iter(open.map(|(id, _)| id)).into_iter().for_each(|id| self.defer(cx, id, length));
+        true
+    }
+
+    /// A device has joined this hub, which is now the one to place its writes.
+    pub(super) fn note_writer_here(&mut self, cx: &mut Context, device: DeviceId) {
+        for id in Vec::from_iter(self.unplaced_from(device).map(|(id, _)| id)) {
+            self.writes.change(id, |wait| (wait.deferred_until, wait.source) = (None, Source::Member));
+            cx.timers.set(Timer::Review, cx.now);
+        }
+    }
+
+    /// No other position will do for this write.
+    pub(super) fn make_due(&mut self, id: UpdateId) {
+        self.writes.change(id, |wait| (wait.deferred_until, wait.is_due) = (None, true));
+    }
+
+    pub(super) fn has(&self, id: UpdateId) -> bool {
+        self.writes.get(id).is_some()
+    }
+
+    pub(super) fn is_due(&self, id: UpdateId) -> bool {
+        self.writes.get(id).is_some_and(|wait| wait.is_due)
+    }
+
+    /// Lets go of a copy whose position the `holders` have given receipts for, if those make it settled.
+    pub(crate) fn release_settled(
+        &mut self,
+        disk: &mut dyn Disk,
+        (id, position): Claim,
+        holders: impl FnOnce(BodyRange) -> (Standing, Option<Release<UpdateId>>),
+    ) {
+        if let Some(wait) = self.writes.get(id).filter(|wait| wait.position == Some(position))
+            && let (Standing::Settled, Some(release)) = holders(BodyRange { lane: wait.lane, span: position.into() })
+        {
+            self.remove(disk, release);
+        }
     }
 
     pub fn count_taken(&self) -> u64 {
@@ -401,6 +495,13 @@ impl Waiting {
     }
 }
 
+/// Tells another device that is this one's hub of writes that wait here.
+pub(super) fn list_kept(cx: &mut Context, links: &mut Links, hub: LinkId, writes: &[UpdateId]) {
+    for part in writes.chunks(MAX_LISTED).filter(|_| hub != crate::link::LOCAL) {
+        links.send(cx, hub, Message::from(SyncMessage::Keeping(part.to_vec())).packed());
+    }
+}
+
 impl Exchanges {
     pub(super) fn pass_waiting_to(&mut self, waiting: &Waiting, to: LinkId, writes: Vec<UpdateId>) {
         let Some(exchange) = self.get_mut(&to) else { return };
@@ -505,7 +606,7 @@ impl Replica {
         for to in self.hub.holding_waiting.difference(&before).copied().collect::<Vec<_>>() {
             let writes = Vec::from_iter(self.waiting.unplaced().map(|(id, _)| id));
             if self.links.upstream == Some(to) {
-                writes.chunks(MAX_LISTED).for_each(|part| self.send_packed(to, SyncMessage::Keeping(part.to_vec())));
+                list_kept(&mut self.cx, &mut self.links, to, &writes);
             } else {
                 self.exchanges.pass_waiting_to(&self.waiting, to, writes);
             }
@@ -518,6 +619,7 @@ impl Replica {
         for &id in &last_copies {
             if !self.waiting.has_unplaced(id) {
                 self.waiting.note_placed(&mut *self.cx.disk, id, None);
+                self.waiting.make_due(id);
             }
         }
         match self.links.upstream.filter(|hub| self.exchanges.contains_key(hub)) {
@@ -577,23 +679,37 @@ impl Replica {
         }
     }
 
-    /// Deals with the carried writes that are in `segment`, which the log has.
+    /// Deals with the waiting writes that are in `segment`, which the log has. They need no other position.
     pub(crate) fn store_carried(&mut self, segment: &Segment) {
         if self.waiting.is_empty() || !self.membership.is_divided() {
             return;
         }
-        // A core earns no receipts, so the write may still need a position in this district. It is shown meanwhile.
-        if !segment.cut.is_empty() {
-            let until = self.waiting.end_of_deferral(self.me.device, self.cx.now);
-            return self.waiting.defer_shown(&self.log, until);
-        }
+        // A core could be forged to name another write's position, so it is not what tells a writer of one.
+        let is_left_there = |id: UpdateId, position| match self.hub.link_to(id.writer.device) {
+            Some(writer) => segment.cut.is_empty() || self.hub.ledger.has(writer, id, position),
+            None => true,
+        };
+        let found = self.waiting.find_in(&*self.cx.disk, &self.membership, segment, is_left_there);
         let (budget, logged) = (self.budget(), (&*self.log, &self.membership));
-        for (id, lane, position) in self.waiting.store(&mut self.cx, logged, &mut self.body_store, budget, segment) {
+        let stored = self.waiting.store(&mut self.cx, logged, &mut self.body_store, budget, segment, &found);
+        let mut kept = Vec::new();
+        for (position, handed) in found {
+            let (id, lane) = (handed.write.update.id, Lane::of(&handed.write.update));
+            let awaited = Awaited { id, position, lane, standing: Standing::Lasting, teller: None };
+            if !stored.contains(&id) {
+                self.waiting.put(&mut *self.cx.disk, handed, Some(position));
+                kept.push(awaited);
+                // Only a hub's evidence can show its members that their copies may go.
+                for holder in Vec::from_iter(self.hub.whole_copies.members(id, Progress::Sent)) {
+                    self.hub.ledger.expect(holder, awaited);
+                }
+            }
             // A member that is not told keeps its copy, and lists it again when it next joins.
             if !self.hub.unreleased.is_ahead_of_keepers() {
                 self.report_placed(None, id, lane, position);
             }
         }
+        kept.chunks(MAX_LISTED).for_each(|part| self.links.tell_hub(&mut self.cx, ToHub::Await(part.to_vec())));
     }
 
     pub(crate) fn take_carried(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {

@@ -10,6 +10,7 @@ use super::{Cache, Outbox, ReleasedSubjects};
 use crate::context::Context;
 use crate::custody::anchor::Anchors;
 use crate::custody::holdings::BodyRange;
+use crate::custody::release::{Grounds, permit};
 use crate::custody::{COPIES, Holders, Standing, is_bar_lowered};
 use crate::gossip::state::Content;
 use crate::link::fault::Fault;
@@ -58,6 +59,14 @@ impl Replica {
         // One write's mark may rest on the one before.
         evidence.writes.sort_by_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
         for (id, position) in evidence.writes {
+            if self.membership.is_divided() {
+                self.waiting.release_settled(&mut *self.cx.disk, (id, position), |body_range| {
+                    let holders = pledges.iter().filter(|(it, held)| *it != self.me.device && held.covers(body_range));
+                    let (holders, membership) = (&Vec::from_iter(holders.map(|&(holder, _)| holder)), &self.membership);
+                    let standing = Holders::new(membership, holders.iter().copied()).standing();
+                    (standing, permit(id, Grounds::Carried { membership, carrier: self.me.device, holders }))
+                });
+            }
             let Some(body_range) = self.outbox.get(id).map(|own| BodyRange { lane: own.lane, span: position.into() })
             else {
                 continue;

@@ -241,6 +241,11 @@ impl Exchange {
         }
     }
 
+    /// Whether summaries are left to cross a link that may be too short for them.
+    pub fn is_kept_for_summaries(&self) -> bool {
+        self.ration.is_in_force()
+    }
+
     pub fn is_paused(&self) -> bool {
         self.paused.is_some()
     }
@@ -701,13 +706,18 @@ impl Replica {
                 }
                 let keeping = exchange.answer_repeats(&writes, &self.waiting);
                 keeping.into_iter().for_each(|keeping| self.send(id, keeping));
+                self.waiting.turns.entrust(writes.iter().map(|handed| handed.write.update.id));
                 for handed in writes {
                     if !self.take_handed(id, handed.clone())? && self.me.role.is_vehicle() {
                         let allowance = self.budget().for_transit().total;
                         self.transit.put_write(&mut *self.cx.disk, &handed, allowance, self.cx.now);
                     }
                 }
-                self.cx.timers.set(Timer::Seal, self.cx.now + SEAL_BATCHES_AFTER);
+                let is_arriving =
+                    |link: &&crate::link::Link| link.peer.as_ref().is_some_and(|it| it.role == Role::Handheld);
+                if !self.links.get(&id).filter(is_arriving).is_some_and(|link| self.can_keep_writes_from(link)) {
+                    self.cx.timers.set(Timer::Seal, self.cx.now + SEAL_BATCHES_AFTER);
+                }
             }
             SyncMessage::Keeping(writes) if self.hub.has_member(id) => {
                 self.hub.note_kept(&mut self.cx, &mut self.links, &self.waiting, id, writes)
@@ -722,6 +732,7 @@ impl Replica {
             SyncMessage::StopRelaying => exchange.relaying.iter_mut().for_each(Relaying::stop),
             SyncMessage::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
             SyncMessage::Blocked(writes) => {
+                self.waiting.turns.entrust(writes.iter().copied());
                 blocked::answer_blocked(&mut self.cx, &self.log, &self.waiting, &mut self.links, id, writes)
             }
             SyncMessage::Lacking(writes) => exchange.unblocking.take_want(writes),
@@ -832,6 +843,7 @@ impl Replica {
             // One that cannot be placed yet is not kept, since it will come in its segment after all that it depends on.
             SyncMessage::Overtaking(handed) => {
                 if !self.log.heads().has(handed.write.update.id) && can_place_now(&self.duty, &self.log, &handed) {
+                    self.waiting.turns.entrust([handed.write.update.id]);
                     self.take_waiting(id, *handed)?;
                 }
             }
@@ -984,14 +996,16 @@ impl Replica {
             self.links.get_mut(&id)?.pacer.as_mut()?.note_extra(self.cx.now, bytes);
             return Some(extra);
         }
-        if !exchange.waiting_due.is_empty() {
+        // A waiting write takes the room of twenty summaries, and cannot be shown yet. Only a phone's are in enough danger.
+        let may_copy =
+            (self.me.role == Role::Handheld && crate::knob("PHONE_FIRST", 1) == 1) || !exchange.ration.is_in_force();
+        if !exchange.waiting_due.is_empty() && (may_copy || crate::knob("COPY_LAST", 1) == 0) {
             return self
                 .waiting
                 .next_waiting(&*self.cx.disk, (self.duty, &mut self.hub), &mut self.exchanges, id)
                 .or_else(|| self.next_bulk(id));
         }
-        // A carried write takes the room of twenty summaries, and cannot be shown yet. Only a phone's are in enough danger.
-        if !exchange.carried_due.is_empty() && (self.me.role == Role::Handheld || !exchange.ration.is_in_force()) {
+        if !exchange.carried_due.is_empty() && may_copy {
             return self.exchanges.next_carried(&*self.cx.disk, &mut self.waiting, id).or_else(|| self.next_bulk(id));
         }
         if !exchange.overtakers.is_empty() {

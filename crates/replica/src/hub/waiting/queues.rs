@@ -21,8 +21,7 @@ pub(super) struct Queues {
     arrivals: BTreeSet<(u64, UpdateId)>,
     /// Those with no position that are not deferred.
     placeable: BTreeSet<UpdateId>,
-    /// Those that were carried here and have never been deferred, and those that are deferred, by when that ends.
-    deferrable: BTreeSet<UpdateId>,
+    /// Those that are deferred, by when that ends.
     deferred: BTreeSet<(Millis, UpdateId)>,
     #[cfg(test)]
     pub looks: std::cell::Cell<usize>,
@@ -36,19 +35,15 @@ fn set<T: Ord>(queue: &mut BTreeSet<T>, entry: Option<T>, is_listed: bool) {
     }
 }
 
-/// The entries of a queue that are within `heads`, and after each writer's the first that is not, with whether it is.
-fn through_heads<'a>(
-    queue: &'a BTreeSet<UpdateId>,
-    heads: &'a HighWaterMarks,
-) -> impl Iterator<Item = (UpdateId, bool)> + 'a {
+/// The entries of a queue that are within `heads`, and after each writer's the first that is not.
+fn through_heads<'a>(queue: &'a BTreeSet<UpdateId>, heads: &'a HighWaterMarks) -> impl Iterator<Item = UpdateId> + 'a {
     let mut rest = queue.range(..);
     std::iter::from_fn(move || {
         let &id = rest.next()?;
-        let is_within = heads.has(id);
-        if !is_within {
+        if !heads.has(id) {
             rest = queue.range((Bound::Excluded(UpdateId { seq: u32::MAX, ..id }), Bound::Unbounded));
         }
-        Some((id, is_within))
+        Some(id)
     })
 }
 
@@ -59,7 +54,6 @@ impl Queues {
         set(&mut self.placed, (!is_unplaced).then_some(id), is_listed);
         set(&mut self.arrivals, is_unplaced.then_some((wait.number, id)), is_listed);
         set(&mut self.placeable, (is_unplaced && !is_deferred).then_some(id), is_listed);
-        set(&mut self.deferrable, (wait.deliveries.is_some() && !wait.was_deferred).then_some(id), is_listed);
         set(&mut self.deferred, wait.deferred_until.map(|until| (until, id)), is_listed);
     }
 
@@ -120,22 +114,18 @@ impl Queues {
 
     /// Those that could be placed next in a log with these `heads`. It must have a writer's earlier writes first.
     pub fn next_in_turn<'a>(&'a self, heads: &'a HighWaterMarks) -> impl Iterator<Item = (UpdateId, &'a Wait)> {
-        through_heads(&self.placeable, heads).map(|(id, _)| self.listed(id))
+        through_heads(&self.placeable, heads).map(|id| self.listed(id))
     }
 
-    /// Defers each carried write that is within `heads`. This happens once to a write.
-    pub fn defer_within(&mut self, heads: &HighWaterMarks, until: Millis) {
-        let next = through_heads(&self.deferrable, heads).inspect(|_| self.count_look());
-        for (id, _) in Vec::from_iter(next.filter(|&(_, is_within)| is_within)) {
-            self.change(id, |wait| (wait.deferred_until, wait.was_deferred) = (Some(until), true));
-        }
+    pub fn count_unplaced(&self) -> usize {
+        self.arrivals.len()
     }
 
     /// Returns the writes whose deferrals have ended.
     pub fn end_deferrals(&mut self, now: Millis) -> BTreeSet<UpdateId> {
         let mut ended = BTreeSet::new();
         while let Some(&(_, id)) = self.deferred.first().filter(|(until, _)| *until <= now) {
-            self.change(id, |wait| wait.deferred_until = None);
+            self.change(id, |wait| (wait.deferred_until, wait.is_due) = (None, true));
             ended.insert(id);
         }
         ended
