@@ -19,7 +19,7 @@ use crate::storage::log_holes::Holes;
 use crate::storage::rows::Rows;
 use crate::timers::Timer;
 use crate::version::{Position, Stream, VersionVector};
-use crate::{Millis, Replica};
+use crate::{LinkId, Millis, Replica};
 
 /// Loose entries are sealed at this size even with no contact in sight, which bounds the memory that sealing takes.
 const MAX_LOOSE_BYTES: u64 = 2 << 20;
@@ -67,7 +67,9 @@ impl Replica {
         if self.cx.disk.bytes(Table::Loose) > if self.duty.is_sequencing() { limit } else { limit + limit / 2 } {
             self.cx.timers.set(Timer::Seal, self.cx.now);
         }
-        if self.hub.keepers.iter().any(|&keeper| self.exchanges.follows_lean(keeper) == Some(true)) {
+        // In a divided fleet such a keeper is sent drafts.
+        let is_lean = |&keeper: &LinkId| self.exchanges.follows_lean(keeper) == Some(true);
+        if !self.districts.is_divided() && self.hub.keepers.iter().any(is_lean) {
             self.cx.timers.set(Timer::Seal, self.cx.now + LEAN_SEAL);
         }
         // Another camp's kiosk gives a person's place until their mark arrives.

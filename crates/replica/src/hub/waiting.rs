@@ -173,6 +173,7 @@ impl Waiting {
         self.writes.get(id).filter(|wait| wait.position.is_none())
     }
 
+    #[cfg(test)]
     pub(super) fn len(&self) -> usize {
         self.writes.len()
     }

@@ -8,6 +8,7 @@ mod blocked;
 mod bodies;
 mod carrying;
 mod deltas;
+mod drafts;
 pub(crate) mod drive_rounds;
 pub(crate) mod drives;
 pub(crate) mod false_bundles;
@@ -900,6 +901,9 @@ impl Replica {
     /// Moves every exchange on, after whatever has happened.
     pub(crate) fn advance_exchanges(&mut self) {
         self.seal_for_parked_vehicles();
+        for &keeper in self.hub.keepers.iter().filter(|_| self.districts.is_divided()) {
+            self.exchanges.extend_drafts(&mut self.cx, &self.log, keeper);
+        }
         while self.me.role.is_vehicle()
             && let Some(id) = self.exchanges.next_turn(&mut self.cx, &mut self.links)
         {

@@ -7,6 +7,7 @@ use floodline_disk::Table;
 use floodline_fleet::Role;
 
 use crate::camp::sealing::LEAN_SEAL;
+use crate::context::Context;
 use crate::custody::COPIES;
 use crate::districts::{Scope, Surroundings};
 use crate::hub::Hub;
@@ -19,6 +20,7 @@ use crate::log::{Base, Entry, Offset, Segment, forks, write_proofs};
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
 use crate::storage::{log_holes, log_reset};
+use crate::sync::drafts::{self, Drafts};
 use crate::sync::transit::{Elsewhere, Transit};
 use crate::sync::vouching::{Voucher, voucher};
 use crate::sync::{Exchange, Exchanges, annexes};
@@ -52,6 +54,7 @@ pub(super) struct Feeding {
     /// The log's version when nothing was found to send.
     idle_at: Option<u64>,
     lean: bool,
+    drafts: Drafts,
     partial: Vec<(Span, Prefix)>,
 }
 
@@ -203,6 +206,14 @@ impl Exchanges {
         self.get(&id)?.feeding.as_ref().map(|feeding| feeding.lean)
     }
 
+    pub(super) fn extend_drafts(&mut self, cx: &mut Context, log: &IndexedLog, keeper: LinkId) {
+        if let Some(feeding) = self.get_mut(&keeper).and_then(|it| it.feeding.as_mut()).filter(|it| it.lean)
+            && feeding.drafts.extend(cx, log)
+        {
+            feeding.idle_at = None;
+        }
+    }
+
     pub(crate) fn has_caught_up_with(&self, log: &IndexedLog, id: LinkId) -> bool {
         let exchange = self.get(&id).filter(|exchange| exchange.peer_drained && exchange.following.is_some());
         exchange.is_some_and(|exchange| log.meets(&exchange.confirmed))
@@ -222,7 +233,7 @@ impl Exchanges {
                 feeding.from = offset;
             }
             if feeding.lacks(log, &exchange.scope, offset, item.span) {
-                if (item.sealed || (exchange.bond == Bond::Camp && !feeding.lean))
+                if (item.sealed || (exchange.bond == Bond::Camp && (!feeding.lean || feeding.drafts.reach(offset))))
                     && log.peer_admits(&feeding.sent, item.span, &item.needs)
                 {
                     return Some(offset);
@@ -370,7 +381,8 @@ impl Replica {
                 neighbours::note_had(&mut *self.cx.disk, budget, shelter, &sent);
             }
         }
-        if follow.lean && self.exchanges[&id].bond == Bond::Camp {
+        let takes_drafts = self.districts.is_divided() && self.hub.is_keeper(id);
+        if follow.lean && self.exchanges[&id].bond == Bond::Camp && !takes_drafts {
             self.cx.timers.set(Timer::Seal, self.cx.now + LEAN_SEAL);
         }
         if let Some(bytes) = follow.at_most {
@@ -444,6 +456,7 @@ impl Replica {
                 from: 0,
                 idle_at: None,
                 lean: follow.lean,
+                drafts: Drafts::default(),
                 partial: follow.partial,
             });
         }
@@ -504,7 +517,11 @@ impl Replica {
         let feeding = self.exchanges.get_mut(&id)?.feeding.as_mut()?;
         feeding.sent.raise(span.stream, span.last);
         feeding.head_start = feeding.head_start.saturating_sub(item.bytes.into());
-        if !item.sealed {
+        if !item.sealed && feeding.lean {
+            let (span, bytes) = drafts::draft(&*self.cx.disk, &self.log, offset)?;
+            feeding.sent.raise(span.stream, span.last);
+            return self.exchanges.start_segment((&self.log.checks, &self.cx.workers), id, (span, bytes), None);
+        } else if !item.sealed {
             let mut entry: Box<Entry> = crate::storage::rows::Rows::load(&*self.cx.disk, Table::Loose, &key)?;
             if self.hub.take_relayed(id, entry.write.update.id) || self.hub.is_in_outbox_of(id, &entry) {
                 entry.write.body = None;

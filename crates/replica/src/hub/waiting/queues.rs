@@ -80,6 +80,7 @@ impl Queues {
         self.looks.set(self.looks.get() + 1);
     }
 
+    #[cfg(test)]
     pub fn len(&self) -> usize {
         self.writes.len()
     }
