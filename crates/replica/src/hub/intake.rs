@@ -152,8 +152,9 @@ impl Replica {
             !is_from_writer && self.links.peer(from).is_some_and(|it| it.device == id.writer.device);
         let is_entrusted = self.waiting.turns.take_entrusted(id) || from == crate::link::LOCAL;
         let is_own_turn = !self.membership.is_divided()
-            || self.hub.link_to(id.writer.device).is_some()
-            || ((is_entrusted || is_writers_choice) && !self.log.heads().has(id));
+            || is_from_writer
+            || ((is_entrusted || is_writers_choice || self.hub.link_to(id.writer.device).is_some())
+                && !self.log.heads().has(id));
         let is_ready = can_place(&self.duty, &self.log, id, &Wait::of(&handed));
         if is_ready && (is_own_turn || self.waiting.admits_out_of_turn(id, self.cx.now)) {
             self.hub.pass_to_stragglers(&mut self.cx, &self.log, self.duty, &mut self.links, &self.exchanges, &handed);
@@ -211,8 +212,10 @@ impl Replica {
             }
             let ready = self.waiting.first_ready(&self.log, |id, wait| can_place(&self.duty, &self.log, id, wait));
             let Some(id) = ready else { return };
-            let is_left_to_others = self.membership.is_divided() && self.hub.link_to(id.writer.device).is_none();
-            if is_left_to_others && self.waiting.defer_unless_due(&self.cx, &self.log, id, self.me.device) {
+            let is_writer_here = self.hub.link_to(id.writer.device).is_some();
+            if self.membership.is_divided()
+                && self.waiting.defer_unless_due(&self.cx, &self.log, id, self.me.device, is_writer_here)
+            {
                 continue;
             }
             let Some(handed) = self.waiting.load(&*self.cx.disk, id) else { return };

@@ -108,7 +108,10 @@ impl Waiting {
             let (id, position) = (update.id, Position { stream, n });
             // One that is due has been left at a position for long enough, but a whole segment makes a bundle of it.
             let is_open = self.has_unplaced(id) && (segment.cut.is_empty() || !self.is_due(id));
-            match (is_open && is_left_there(id, position)).then(|| self.load(disk, id)).flatten() {
+            match (is_open && (self.is_from_a_holder(id) || is_left_there(id, position)))
+                .then(|| self.load(disk, id))
+                .flatten()
+            {
                 Some(handed) if update.is_copy_of(&handed.write.update) => found.push((position, handed)),
                 // Its writer has signed two updates with one id, and only a position for each can show that.
                 Some(_) => self.make_due(id),

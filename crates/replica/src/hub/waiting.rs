@@ -320,12 +320,19 @@ impl Waiting {
         self.turns.admits_one_of_few(others, now)
     }
 
-    /// A write could be placed, but its writer is not a member of this hub. Returns whether it has been deferred, with that
-    /// writer's other writes.
-    pub(super) fn defer_unless_due(&mut self, cx: &Context, log: &Log, id: UpdateId, me: DeviceId) -> bool {
+    /// A write could be placed now. Returns whether it has been deferred instead, with its writer's other writes.
+    pub(super) fn defer_unless_due(
+        &mut self,
+        cx: &Context,
+        log: &Log,
+        id: UpdateId,
+        me: DeviceId,
+        is_writer_here: bool,
+    ) -> bool {
         let Some(&Wait { is_due, source, .. }) = self.writes.get(id) else { return false };
         let is_news = !log.heads().has(id);
         if is_due
+            || (is_writer_here && (is_news || source != Source::Holder))
             || (is_news
                 && (source == Source::StuckWriter
                     || (source == Source::Member && crate::knob("FIRST", 0) == 1)
@@ -337,6 +344,7 @@ impl Waiting {
         // The hub that had them from their writer goes first, since the writer may only be switched off.
         let length = if is_news && source == Source::Member { ROUND_TRIP } else { turn_of(me) };
         let open = self.unplaced_by(id.writer).filter(|(_, wait)| wait.deferred_until.is_none() && !wait.is_due);
+        let open = open.filter(|&(id, _)| !is_writer_here || log.heads().has(id));
         Vec::from_iter(open.map(|(id, _)| id)).into_iter().for_each(|id| self.defer(cx, id, length));
         true
     }
@@ -356,6 +364,10 @@ impl Waiting {
 
     pub(super) fn has(&self, id: UpdateId) -> bool {
         self.writes.get(id).is_some()
+    }
+
+    pub(super) fn is_from_a_holder(&self, id: UpdateId) -> bool {
+        self.writes.get(id).is_some_and(|wait| wait.source == Source::Holder)
     }
 
     pub(super) fn is_due(&self, id: UpdateId) -> bool {
@@ -685,7 +697,8 @@ impl Replica {
         if self.waiting.is_empty() || !self.membership.is_divided() {
             return;
         }
-        // A core could be forged to name another write's position, so it is not what tells a writer of one.
+        // A writer needs a witness for a position, and nobody attests what is only in a core. So a write that its writer has
+        // handed in is left at a core's position only if the writer knew of that already.
         let is_left_there = |id: UpdateId, position| match self.hub.link_to(id.writer.device) {
             Some(writer) => segment.cut.is_empty() || self.hub.ledger.has(writer, id, position),
             None => true,
@@ -700,14 +713,22 @@ impl Replica {
             if !stored.contains(&id) {
                 self.waiting.put(&mut *self.cx.disk, handed, Some(position));
                 kept.push(awaited);
+            }
+            if self.hub.unreleased.is_ahead_of_keepers() {
+                // A member that is not told keeps its copy, and lists it again when it next joins.
+            } else if segment.cut.is_empty() {
+                self.report_placed(None, id, lane, position);
+            } else {
                 // Only a hub's evidence can show its members that their copies may go.
-                for holder in Vec::from_iter(self.hub.whole_copies.members(id, Progress::Sent)) {
+                let (writer, holders) =
+                    (self.hub.link_to(id.writer.device), self.hub.whole_copies.members(id, Progress::Sent));
+                for holder in Vec::from_iter(holders.filter(|&it| Some(it) != writer)) {
+                    self.tell(holder, ToMember::Taken(id, Some(position)));
                     self.hub.ledger.expect(holder, awaited);
                 }
-            }
-            // A member that is not told keeps its copy, and lists it again when it next joins.
-            if !self.hub.unreleased.is_ahead_of_keepers() {
-                self.report_placed(None, id, lane, position);
+                if let Some(writer) = writer.filter(|&it| self.hub.ledger.has(it, id, position)) {
+                    self.tell(writer, ToMember::Taken(id, Some(position)));
+                }
             }
         }
         kept.chunks(MAX_LISTED).for_each(|part| self.links.tell_hub(&mut self.cx, ToHub::Await(part.to_vec())));
