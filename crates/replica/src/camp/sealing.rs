@@ -81,7 +81,7 @@ impl Replica {
         let far = far.filter_map(|(id, _)| self.links.get(id));
         // Writes that were made before the contact have been held up already, and tend to come in numbers.
         let age = Millis::seconds(self.cx.wall.0.saturating_sub(entry.write.update.at.0).clamp(0, 86_400) as u64);
-        let is_fresh = |link: &Link| age <= self.cx.now - link.opened || crate::knob("OLD_WAITS", 0) == 1;
+        let is_fresh = |link: &Link| age <= self.cx.now - link.opened;
         let can_wait = |link: &Link| {
             !is_urgent && self.can_keep_writes_from(link) && (is_fresh(link) || is_to_a(link, Role::Handheld))
         };

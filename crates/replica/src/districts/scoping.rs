@@ -221,7 +221,7 @@ impl Scoping {
         };
         let abroad =
             samples.into_iter().map(|at| (at, home(at))).filter(|&(_, it)| it.is_none() || it != districts.own());
-        let mut abroad = Vec::from_iter(abroad.take(crate::knob("ASKS", MAX_SENT_FOR as u64) as usize));
+        let mut abroad = Vec::from_iter(abroad.take(MAX_SENT_FOR));
         abroad.sort_unstable();
         if self.awaited_abroad != abroad {
             self.awaited_abroad = abroad;

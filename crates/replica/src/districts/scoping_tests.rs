@@ -207,8 +207,7 @@ fn news_is_dated_by_camp_at_home_and_by_district_elsewhere() {
 }
 
 #[test]
-#[should_panic(expected = "it was placed again")]
-fn known_bug_a_posted_phones_custodied_write_is_placed_only_once() {
+fn a_posted_phones_custodied_write_is_placed_only_once() {
     let districts = (0..2).flat_map(|number| [Shelter, Shelter, Shelter, Truck].map(|role| (role, Some(number))));
     let mut bed = Testbed::divided(&Vec::from_iter(districts.chain([(floodline_fleet::Role::Handheld, Some(0))])));
     let phone = 8;

@@ -387,8 +387,7 @@ impl Replica {
             // While a pass has summaries left, it is as short of room as a full member is.
             let is_busy =
                 peer.role.is_vehicle() && self.exchanges.get(&link).is_some_and(Exchange::is_kept_for_summaries);
-            let is_full = (is_busy && crate::knob("COPY_LAST", 1) == 1)
-                || hub.members.get(&link).is_some_and(|member| member.is_full());
+            let is_full = is_busy || hub.members.get(&link).is_some_and(|member| member.is_full());
             Some(Candidate { link, device: peer.device, can_relay, is_full })
         });
         let own = (!self.is_full()).then_some(Candidate {

@@ -473,7 +473,7 @@ impl Replica {
             self.cx.timers.set(Timer::Roundup, self.cx.now + ROUNDUP_DELAY);
         }
         let is_from_afar = |key: &&Key| self.membership.camp_of(key.1.stream.0.device) != self.me.camp;
-        if self.membership.is_divided() && crate::knob("PATIENT", 1) == 1 {
+        if self.membership.is_divided() {
             // A hub of this camp that has vanished has taken its writes nowhere. A phone that is alone may have left it.
             let is_elsewhere = |key: &&Key| {
                 let Position { stream, .. } = key.1;

@@ -33,11 +33,11 @@ impl Unproved {
     fn patience(&self, is_one_of_few: bool, turn: Millis) -> Millis {
         match (self.standing, self.is_shown) {
             // It may be news here, and on no shelter anywhere.
-            (Some(Standing::Saved), false) if crate::knob("SAVED", 1) == 1 => Millis(0),
+            (Some(Standing::Saved), false) => Millis(0),
             (Some(Standing::Saved), _) | (_, false) if is_one_of_few => Millis(0),
             _ if is_one_of_few => ROUND_TRIP,
             // Its writer's later writes cannot be shown meanwhile.
-            (Some(_), false) => ROUND_TRIP + Millis::hours(crate::knob("UNSHOWN", 0)),
+            (Some(_), false) => ROUND_TRIP,
             (Some(_), true) => LONG_DEFERRAL.0,
             (None, _) => turn,
         }
@@ -67,7 +67,7 @@ impl OtherPositions {
         turn: Millis,
         writes: Vec<(K, Unproved)>,
     ) -> Vec<(K, Unproved)> {
-        let (is_few, now) = (writes.len() <= crate::knob("FEW", FEW_WRITES as u64) as usize, cx.elapsed());
+        let (is_few, now) = (writes.len() <= FEW_WRITES, cx.elapsed());
         self.unproved_since.include(cx, writes.iter().map(|(_, it)| it.position));
         let time_left = |write: &Unproved| {
             let patience = write.patience(is_few, turn);

@@ -65,7 +65,7 @@ impl Turns {
         if *count == 0 || now - *since >= ROUND_TRIP {
             (*count, *since) = (0, now);
         }
-        let is_few = *count + others < crate::knob("FEW", FEW_WRITES as u64) as usize;
+        let is_few = *count + others < FEW_WRITES;
         *count += usize::from(is_few);
         is_few
     }

@@ -333,10 +333,7 @@ impl Waiting {
         let is_news = !log.heads().has(id);
         if is_due
             || (is_writer_here && (is_news || source != Source::Holder))
-            || (is_news
-                && (source == Source::StuckWriter
-                    || (source == Source::Member && crate::knob("FIRST", 0) == 1)
-                    || crate::knob("ALL", 0) == 1))
+            || (is_news && source == Source::StuckWriter)
             || self.admits_out_of_turn(id, cx.now)
         {
             return false;
@@ -751,12 +748,15 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use floodline_fleet::Role::{Handheld, Truck};
+    use floodline_record::{Update, UpdateId};
     use serde_json::json;
 
     use crate::hub::intake;
     use crate::link::LOCAL;
+    use crate::log::Segment;
     use crate::member::Outbox;
     use crate::testbed::{Testbed, noise};
+    use crate::version::Position;
     use crate::{Millis, Replica};
 
     /// How many waiting writes a truck looks at for each event, while it carries `count` that a core has shown, and as many
@@ -771,21 +771,31 @@ mod tests {
         let shown = Vec::from_iter((0..count).map(|_| write(&mut bed)));
         bed.meet(truck, writer);
         let stuck = Vec::from_iter((0..=count).map(|_| write(&mut bed)));
-        let Replica { waiting, cx, log, .. } = &mut bed.devices[truck];
+        let first_shown = shown[0].write.update.id;
+        let Replica { waiting, cx, log, membership, .. } = &mut bed.devices[truck];
         for handed in shown.into_iter().chain(stuck.into_iter().skip(1)) {
             let id = handed.write.update.id;
             waiting.put(&mut *cx.disk, handed, None);
             waiting.note_carried(id);
         }
-        let until = cx.now + Millis::hours(24);
-        waiting.defer_shown(log, until);
+        let shown = Vec::from_iter(waiting.unplaced_ids().filter(|&id| log.heads().has(id)));
+        shown.into_iter().for_each(|id| waiting.defer(cx, id, Millis::hours(24)));
+        let segment = Segment::new(
+            Position { stream: log.vector().iter().next().unwrap().0, n: 1 }.into(),
+            Default::default(),
+            &[],
+            vec![Update {
+                id: UpdateId { seq: u32::MAX, ..first_shown },
+                ..waiting.load(&*cx.disk, first_shown).unwrap().write.update
+            }],
+        );
         waiting.note_time(cx);
         assert_eq!((waiting.unplaced().count(), waiting.unplaced_ids().count()), (count, 2 * count));
 
         waiting.writes.looks.take();
         assert_eq!(waiting.first_ready(log, |id, wait| intake::has_past_of(log, id, wait)), None);
         let for_an_entry = waiting.writes.looks.take();
-        waiting.defer_shown(log, until);
+        assert!(waiting.find_in(&*cx.disk, membership, &segment, |_, _| true).is_empty());
         let for_a_core = waiting.writes.looks.take();
         assert_eq!(waiting.to_be_carried(waiting.count_taken() - 1, true, true, cx.elapsed()).count(), 1);
         let for_an_arrival = waiting.writes.looks.take();
@@ -807,8 +817,8 @@ mod tests {
         bed.create(writer, json!({"status": "missing"}));
         let mark = bed.create(writer, json!({"name": "Ana Ruiz", "withheld": true}));
         let handed = bed.devices[writer].outbox.handed(&*bed.devices[writer].cx.disk, mark).unwrap();
-        let Replica { waiting, cx, log, .. } = &mut bed.devices[desk];
-        waiting.put_stray(&mut *cx.disk, handed, cx.now + Millis::hours(96));
+        let Replica { waiting, cx, log, me, .. } = &mut bed.devices[desk];
+        waiting.put_stray(cx, handed, me.device);
         assert_eq!(waiting.held_back_in_order(log), [mark]);
         let Reply::Marks(marks) = bed.ask(desk, Request::Marks { known: None }) else { panic!("no marks") };
         assert_eq!(marks.held_back.len(), 1);

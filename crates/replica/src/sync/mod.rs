@@ -1018,9 +1018,8 @@ impl Replica {
             return Some(extra);
         }
         // A waiting write takes the room of twenty summaries, and cannot be shown yet. Only a phone's are in enough danger.
-        let may_copy =
-            (self.me.role == Role::Handheld && crate::knob("PHONE_FIRST", 1) == 1) || !exchange.ration.is_in_force();
-        if !exchange.waiting_due.is_empty() && (may_copy || crate::knob("COPY_LAST", 1) == 0) {
+        let may_copy = self.me.role == Role::Handheld || !exchange.ration.is_in_force();
+        if !exchange.waiting_due.is_empty() && may_copy {
             return self
                 .waiting
                 .next_waiting(&*self.cx.disk, (self.duty, &mut self.hub), &mut self.exchanges, id)
