@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use floodline_disk::Disk;
 use floodline_record::UpdateId;
 
-use super::waiting::{Source, Wait};
+use super::turns::{HeldWrite, Source};
+use super::waiting::Wait;
 use super::whole_copies::Progress;
 use crate::bodies::BodyStore;
 use crate::camp::election::Duty;
@@ -147,14 +148,17 @@ impl Replica {
             }
             return Ok(true);
         }
-        let is_from_writer = self.hub.link_to(id.writer.device) == Some(from);
-        let is_writers_choice =
-            !is_from_writer && self.links.peer(from).is_some_and(|it| it.device == id.writer.device);
+        let (writer, peer) = (self.hub.link_to(id.writer.device), self.links.peer(from));
+        let source = match peer {
+            _ if writer == Some(from) => Source::Member,
+            Some(peer) if peer.device == id.writer.device => Source::StuckWriter,
+            Some(peer) if self.me.role.is_vehicle() && !peer.role.is_vehicle() => Source::Hub(peer.device),
+            _ => Source::Holder,
+        };
+        let (is_from_writer, is_shown) = (source == Source::Member, self.log.heads().has(id));
         let is_entrusted = self.waiting.turns.take_entrusted(id) || from == crate::link::LOCAL;
-        let is_own_turn = !self.membership.is_divided()
-            || is_from_writer
-            || ((is_entrusted || is_writers_choice || self.hub.link_to(id.writer.device).is_some())
-                && !self.log.heads().has(id));
+        let copy = HeldWrite { id, source, is_writer_here: writer.is_some(), is_shown };
+        let is_own_turn = !self.membership.is_divided() || (is_entrusted && !is_shown) || copy.is_to_be_placed_here();
         let is_ready = can_place(&self.duty, &self.log, id, &Wait::of(&handed));
         if is_ready && (is_own_turn || self.waiting.admits_out_of_turn(id, self.cx.now)) {
             self.hub.pass_to_stragglers(&mut self.cx, &self.log, self.duty, &mut self.links, &self.exchanges, &handed);
@@ -168,14 +172,7 @@ impl Replica {
         }
         if !known || (is_from_writer && self.waiting.is_carried(id)) {
             self.waiting.put(&mut *self.cx.disk, handed, None);
-            self.waiting.note_source(
-                id,
-                match (is_from_writer, is_writers_choice) {
-                    (true, _) => Source::Member,
-                    (_, true) => Source::StuckWriter,
-                    _ => Source::Holder,
-                },
-            );
+            self.waiting.note_source(id, source, self.cx.now);
             self.hub.whole_copies.prune(|write| self.waiting.has_unplaced(write));
             for to in self.hub.holders_of_waiting(
                 &self.log,
@@ -214,7 +211,7 @@ impl Replica {
             let Some(id) = ready else { return };
             let is_writer_here = self.hub.link_to(id.writer.device).is_some();
             if self.membership.is_divided()
-                && self.waiting.defer_unless_due(&self.cx, &self.log, id, self.me.device, is_writer_here)
+                && self.waiting.defer_unless_due(&self.cx, &self.log, self.me.device, id, is_writer_here)
             {
                 continue;
             }

@@ -27,6 +27,8 @@ mod runs;
 mod scaling_tests;
 mod second_holders;
 pub(crate) mod subscription;
+#[cfg(test)]
+mod turn_tests;
 mod turns;
 mod unshown;
 mod waiting;

@@ -104,11 +104,13 @@ impl Waiting {
         let (stream, mut found) = (segment.span.stream, Vec::new());
         // Receipts for a position in a forked stream may be for another write.
         let is_sound = (segment.cut.is_empty() || segment.is_core()) && !membership.forked.contains(&stream);
+        let is_backlog = self.len() > FEW_WRITES;
         for (n, update) in segment.entries().filter(|_| is_sound) {
             let (id, position) = (update.id, Position { stream, n });
-            // One that is due has been left at a position for long enough, but a whole segment makes a bundle of it.
-            let is_open = self.has_unplaced(id) && (segment.cut.is_empty() || !self.is_due(id));
-            match (is_open && (self.is_from_a_holder(id) || is_left_there(id, position)))
+            // A core earns no receipts. A camp's few writes are quicker placed than its receipts are sent for.
+            let takes_core = || !self.is_due(id) && (is_backlog || self.is_carried(id));
+            let is_open = self.has_unplaced(id) && (segment.cut.is_empty() || takes_core());
+            match (is_open && (!self.is_from_its_writer(id) || is_left_there(id, position)))
                 .then(|| self.load(disk, id))
                 .flatten()
             {

@@ -5,7 +5,7 @@
 //! has asked to. Every other holder *defers* its copy, and places it only if no log has shown the write when its turn comes.
 //! A handful of writes is not worth that wait. See journal/one-position-for-a-write.md.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::Disk;
 use floodline_record::{DeviceId, UpdateId};
@@ -23,6 +23,8 @@ pub(super) const ROUND_TRIP: Millis = Millis::hours(48);
 pub(super) const LONG_DEFERRAL: (Millis, Millis) = (Millis::hours(4 * 24), Millis::hours(8 * 24));
 /// Deferrals end together at this interval, so that their writes share a segment.
 pub(super) const DEFERRALS_END_EVERY: Millis = Millis::hours(6);
+/// A vehicle that hears nothing of a hub for this long no longer counts on it. Most camps see a vehicle at least daily.
+const SILENT_AFTER: Millis = Millis::hours(24);
 /// Bounds the memory of what peers have asked this device to place.
 const MAX_ENTRUSTED: usize = 1 << 16;
 
@@ -33,7 +35,47 @@ pub(super) fn turn_of(device: DeviceId) -> Millis {
     most - Millis(u64::from_le_bytes(fingerprint(&device)) % (most - least).0)
 }
 
+/// Who handed a write to this device. A restart forgets it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Source {
+    /// Its writer, as a member of this hub.
+    Member,
+    /// Its writer, which has no hub that can place it.
+    StuckWriter,
+    /// The hub of a camp, which has given it to this vehicle.
+    Hub(DeviceId),
+    Holder,
+}
+
+impl Source {
+    pub fn is_the_writer(self) -> bool {
+        matches!(self, Self::Member | Self::StuckWriter)
+    }
+}
+
+/// This device's copy of a write that it could place.
+pub(super) struct HeldWrite {
+    pub id: UpdateId,
+    pub source: Source,
+    /// Its writer is a member of this hub.
+    pub is_writer_here: bool,
+    /// This device's log has the write already.
+    pub is_shown: bool,
+}
+
+impl HeldWrite {
+    /// A writer hands in a write that the log has only if it knows of no position, or its hub has given up on that one.
+    pub fn is_to_be_placed_here(&self) -> bool {
+        match self.is_shown {
+            true => self.is_writer_here && self.source.is_the_writer(),
+            false => self.is_writer_here || self.source == Source::StuckWriter,
+        }
+    }
+}
+
 pub(crate) struct Turns {
+    /// When this vehicle last met, or had a segment of, each hub that has given it writes.
+    heard: BTreeMap<DeviceId, Millis>,
     /// Since when each deferred write has been left to others.
     deferred_since: Waits<UpdateId>,
     /// The writes that peers have asked this device to place, and that have yet to come.
@@ -44,7 +86,35 @@ pub(crate) struct Turns {
 
 impl Turns {
     pub fn open(disk: &dyn Disk) -> Self {
-        Self { deferred_since: Waits::open(disk, "turn"), entrusted: BTreeSet::new(), out_of_turn: (0, Millis(0)) }
+        Self {
+            heard: BTreeMap::new(),
+            deferred_since: Waits::open(disk, "turn"),
+            entrusted: BTreeSet::new(),
+            out_of_turn: (0, Millis(0)),
+        }
+    }
+
+    /// When it is this device's turn to place a write. That is now or earlier if it is the one to place it.
+    pub(super) fn turn_for(&self, copy: HeldWrite, me: DeviceId, cx: &Context) -> Millis {
+        let after = |length| self.end_of(copy.id, length, cx);
+        match (copy.source, copy.is_shown) {
+            _ if copy.is_to_be_placed_here() => cx.now,
+            // The hub that had it from its writer is next, since the writer may only be switched off.
+            (Source::Member, false) => after(ROUND_TRIP),
+            // That camp may have been destroyed, with the writer.
+            (Source::Hub(hub), false) => after(turn_of(me)).min(self.heard[&hub] + SILENT_AFTER),
+            _ => after(turn_of(me)),
+        }
+    }
+
+    pub(super) fn note_source(&mut self, source: Source, now: Millis) {
+        if let Source::Hub(hub) = source {
+            self.heard.insert(hub, now);
+        }
+    }
+
+    pub fn note_heard(&mut self, device: DeviceId, now: Millis) {
+        self.heard.entry(device).and_modify(|heard| *heard = now);
     }
 
     /// These writes are about to come from a peer that knows of nobody else who could place them.

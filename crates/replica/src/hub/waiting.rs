@@ -1,5 +1,6 @@
 //! Writes that cannot be placed yet, and who else holds them meanwhile.
 
+mod deferrals;
 mod queues;
 
 use std::collections::BTreeSet;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use self::queues::Queues;
 use super::runs::Runs;
-use super::turns::{ROUND_TRIP, Turns, turn_of};
+use super::turns::{Source, Turns};
 use super::whole_copies::Progress;
 use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::camp::discovery::Hearing;
@@ -67,16 +68,6 @@ pub(crate) struct Waiting {
     unlocated: BTreeSet<UpdateId>,
 }
 
-/// Who handed a write to this device. A restart forgets it.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Source {
-    /// Its writer, as a member of this hub.
-    Member,
-    /// Its writer, which has no hub that can place it.
-    StuckWriter,
-    Holder,
-}
-
 pub(super) struct Wait {
     pub needs: VersionVector,
     pub seen: Seen,
@@ -98,7 +89,7 @@ pub(super) struct Wait {
     carriers: usize,
     /// Until then it is left for its writer's hub to place.
     deferred_until: Option<Millis>,
-    /// Its turn has come, so it is placed as soon as it can be.
+    /// No other position will do, so it is placed as soon as it can be.
     pub is_due: bool,
     source: Source,
 }
@@ -173,7 +164,6 @@ impl Waiting {
         self.writes.get(id).filter(|wait| wait.position.is_none())
     }
 
-    #[cfg(test)]
     pub(super) fn len(&self) -> usize {
         self.writes.len()
     }
@@ -286,89 +276,8 @@ impl Waiting {
         self.runs.note_change_to_all();
     }
 
-    /// Ends the deferrals whose turns have come. Returns those writes, and then the ones to look up in the log.
-    pub(super) fn end_deferrals(&mut self, now: Millis) -> (BTreeSet<UpdateId>, BTreeSet<UpdateId>) {
-        (self.writes.end_deferrals(now), std::mem::take(&mut self.unlocated))
-    }
-
-    pub(super) fn note_source(&mut self, id: UpdateId, source: Source) {
-        self.writes.change(id, |wait| wait.source = source);
-    }
-
-    /// Keeps a write that a member has brought from another camp. It has had its carriers there.
-    pub(super) fn put_stray(&mut self, cx: &mut Context, handed: Handed, me: DeviceId) {
-        let id = handed.write.update.id;
-        self.put(&mut *cx.disk, handed, None);
-        self.note_stray(cx, id, me);
-    }
-
-    pub(super) fn note_stray(&mut self, cx: &Context, id: UpdateId, me: DeviceId) {
-        self.writes.change(id, |wait| wait.deliveries = Some(COPIES - 1));
-        self.defer(cx, id, turn_of(me));
-    }
-
-    fn defer(&mut self, cx: &Context, id: UpdateId, length: Millis) {
-        let until = self.turns.end_of(id, length, cx);
-        self.writes.change(id, |wait| wait.deferred_until = Some(until));
-        self.unlocated.insert(id);
-        self.has_gained = true;
-    }
-
-    /// Whether a write that another device should place may be placed here all the same, as one of a few.
-    pub(super) fn admits_out_of_turn(&mut self, id: UpdateId, now: Millis) -> bool {
-        let others = self.writes.count_unplaced() - usize::from(self.has_unplaced(id));
-        self.turns.admits_one_of_few(others, now)
-    }
-
-    /// A write could be placed now. Returns whether it has been deferred instead, with its writer's other writes.
-    pub(super) fn defer_unless_due(
-        &mut self,
-        cx: &Context,
-        log: &Log,
-        id: UpdateId,
-        me: DeviceId,
-        is_writer_here: bool,
-    ) -> bool {
-        let Some(&Wait { is_due, source, .. }) = self.writes.get(id) else { return false };
-        let is_news = !log.heads().has(id);
-        if is_due
-            || (is_writer_here && (is_news || source != Source::Holder))
-            || (is_news && source == Source::StuckWriter)
-            || self.admits_out_of_turn(id, cx.now)
-        {
-            return false;
-        }
-        // The hub that had them from their writer goes first, since the writer may only be switched off.
-        let length = if is_news && source == Source::Member { ROUND_TRIP } else { turn_of(me) };
-        let open = self.unplaced_by(id.writer).filter(|(_, wait)| wait.deferred_until.is_none() && !wait.is_due);
-        let open = open.filter(|&(id, _)| !is_writer_here || log.heads().has(id));
-        Vec::from_iter(open.map(|(id, _)| id)).into_iter().for_each(|id| self.defer(cx, id, length));
-        true
-    }
-
-    /// A device has joined this hub, which is now the one to place its writes.
-    pub(super) fn note_writer_here(&mut self, cx: &mut Context, device: DeviceId) {
-        for id in Vec::from_iter(self.unplaced_from(device).map(|(id, _)| id)) {
-            self.writes.change(id, |wait| (wait.deferred_until, wait.source) = (None, Source::Member));
-            cx.timers.set(Timer::Review, cx.now);
-        }
-    }
-
-    /// No other position will do for this write.
-    pub(super) fn make_due(&mut self, id: UpdateId) {
-        self.writes.change(id, |wait| (wait.deferred_until, wait.is_due) = (None, true));
-    }
-
     pub(super) fn has(&self, id: UpdateId) -> bool {
         self.writes.get(id).is_some()
-    }
-
-    pub(super) fn is_from_a_holder(&self, id: UpdateId) -> bool {
-        self.writes.get(id).is_some_and(|wait| wait.source == Source::Holder)
-    }
-
-    pub(super) fn is_due(&self, id: UpdateId) -> bool {
-        self.writes.get(id).is_some_and(|wait| wait.is_due)
     }
 
     /// Lets go of a copy whose position the `holders` have given receipts for, if those make it settled.
@@ -694,6 +603,7 @@ impl Replica {
         if self.waiting.is_empty() || !self.membership.is_divided() {
             return;
         }
+        self.waiting.turns.note_heard(segment.span.stream.0.device, self.cx.now);
         // A writer needs a witness for a position, and nobody attests what is only in a core. So a write that its writer has
         // handed in is left at a core's position only if the writer knew of that already.
         let is_left_there = |id: UpdateId, position| match self.hub.link_to(id.writer.device) {
@@ -779,7 +689,7 @@ mod tests {
             waiting.note_carried(id);
         }
         let shown = Vec::from_iter(waiting.unplaced_ids().filter(|&id| log.heads().has(id)));
-        shown.into_iter().for_each(|id| waiting.defer(cx, id, Millis::hours(24)));
+        shown.into_iter().for_each(|id| waiting.defer(id, cx.now + Millis::hours(24)));
         let segment = Segment::new(
             Position { stream: log.vector().iter().next().unwrap().0, n: 1 }.into(),
             Default::default(),

@@ -492,6 +492,7 @@ impl Replica {
         if bond != Bond::Aside || !self.me.role.is_vehicle() {
             self.join_exchange(id);
         }
+        self.links.peer(id).into_iter().for_each(|peer| self.waiting.turns.note_heard(peer.device, self.cx.now));
         self.pass_on_waiting();
         self.hub.health_check_soon(&mut self.cx, self.me.role, &self.exchanges);
         self.cx.timers.set(Timer::Tidy, self.cx.now + crate::TIDY_EVERY);

@@ -80,7 +80,6 @@ impl Queues {
         self.looks.set(self.looks.get() + 1);
     }
 
-    #[cfg(test)]
     pub fn len(&self) -> usize {
         self.writes.len()
     }
@@ -126,7 +125,7 @@ impl Queues {
     pub fn end_deferrals(&mut self, now: Millis) -> BTreeSet<UpdateId> {
         let mut ended = BTreeSet::new();
         while let Some(&(_, id)) = self.deferred.first().filter(|(until, _)| *until <= now) {
-            self.change(id, |wait| (wait.deferred_until, wait.is_due) = (None, true));
+            self.change(id, |wait| wait.deferred_until = None);
             ended.insert(id);
         }
         ended
