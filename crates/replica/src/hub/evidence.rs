@@ -476,10 +476,11 @@ impl Replica {
         if self.membership.is_divided() {
             // A hub of this camp that has vanished has taken its writes nowhere. A phone that is alone may have left it.
             let is_elsewhere = |key: &&Key| {
-                let Position { stream, .. } = key.1;
+                let (placer, (id, told)) = (key.1.stream.0.device, ledger.awaited[*key]);
+                let has_left_here = told > Standing::Saved && self.log.heads().has(id);
                 (is_from_afar(key) || !self.hub.has_members())
-                    && stream.0.device != self.me.device
-                    && !self.membership.is_lost(stream.0.device)
+                    && (placer != self.me.device || has_left_here)
+                    && !self.membership.is_lost(placer)
             };
             let unproved = unheld.iter().filter(is_elsewhere).map(|&key @ (lane, position, link)| {
                 let (id, told) = ledger.awaited[&key];

@@ -35,7 +35,7 @@ impl Unproved {
             // It may be news here, and on no shelter anywhere.
             (Some(Standing::Saved), false) => Millis(0),
             (Some(Standing::Saved), _) | (_, false) if is_one_of_few => Millis(0),
-            _ if is_one_of_few => ROUND_TRIP,
+            (None, true) if is_one_of_few => ROUND_TRIP,
             // Its writer's later writes cannot be shown meanwhile.
             (Some(_), false) => ROUND_TRIP,
             (Some(_), true) => LONG_DEFERRAL.0,

@@ -93,7 +93,7 @@ impl Waiting {
         items.into_iter().filter_map(|offset| log.contents(&*cx.disk, offset)).collect()
     }
 
-    /// The writes with no position that a segment or a core has, and that are to be `left_there`.
+    /// The waiting writes that a segment or a core has, and that need no other position.
     pub(super) fn find_in(
         &mut self,
         disk: &dyn Disk,
@@ -109,15 +109,15 @@ impl Waiting {
             let (id, position) = (update.id, Position { stream, n });
             // A core earns no receipts. A camp's few writes are quicker placed than its receipts are sent for.
             let takes_core = || !self.is_due(id) && (is_backlog || self.is_carried(id));
-            let is_open = self.has_unplaced(id) && (segment.cut.is_empty() || takes_core());
+            let is_open = if segment.cut.is_empty() { self.has(id) } else { self.has_unplaced(id) && takes_core() };
             match (is_open && (!self.is_from_its_writer(id) || is_left_there(id, position)))
                 .then(|| self.load(disk, id))
                 .flatten()
             {
                 Some(handed) if update.is_copy_of(&handed.write.update) => found.push((position, handed)),
                 // Its writer has signed two updates with one id, and only a position for each can show that.
-                Some(_) => self.make_due(id),
-                None => {}
+                Some(_) if self.has_unplaced(id) => self.make_due(id),
+                _ => {}
             }
         }
         found

@@ -70,7 +70,9 @@ fn a_holder_lets_go_of_a_backlog_that_is_lasting_abroad_and_never_places_it() {
 #[test]
 fn a_holder_places_a_backlog_that_a_core_shows_if_no_receipts_ever_come() {
     let (mut bed, _) = holding_a_backlog();
-    [WRITER, HOLDER].into_iter().for_each(|stop| bed.meet(TRUNK, stop));
+    [WRITER, ABROAD[0]].into_iter().for_each(|stop| bed.meet(TRUCK_ABROAD, stop));
+    [ABROAD[0], HOLDER].into_iter().for_each(|stop| bed.meet(TRUNK, stop));
+    assert_eq!(bed.devices[HOLDER].waiting.placed().count(), BACKLOG);
     bed.skip(LONG_DEFERRAL.0 - Millis::hours(1));
     assert_eq!(count_placed(&bed, HOLDER), 0);
     bed.skip(LONG_DEFERRAL.1 - LONG_DEFERRAL.0 + Millis::hours(3));

@@ -140,6 +140,13 @@ impl Turns {
         is_few
     }
 
+    /// A peer is about to send this many copies. They come one by one, and none of a backlog is one of a few.
+    pub fn expect_copies(&mut self, count: usize, now: Millis) {
+        if count > FEW_WRITES {
+            self.out_of_turn = (FEW_WRITES, now);
+        }
+    }
+
     /// When a deferral of this `length` ends. It may have begun before the last restart.
     pub(super) fn end_of(&self, write: UpdateId, length: Millis, cx: &Context) -> Millis {
         let end = cx.now + (length - self.deferred_since.waited(write, cx.elapsed()).min(length));

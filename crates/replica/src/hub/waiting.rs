@@ -616,6 +616,9 @@ impl Replica {
         let mut kept = Vec::new();
         for (position, handed) in found {
             let (id, lane) = (handed.write.update.id, Lane::of(&handed.write.update));
+            if self.waiting.has(id) && !self.waiting.has_unplaced(id) {
+                continue;
+            }
             let awaited = Awaited { id, position, lane, standing: Standing::Lasting, teller: None };
             if !stored.contains(&id) {
                 self.waiting.put(&mut *self.cx.disk, handed, Some(position));
