@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_custody::arrivals::Arrivals;
+use floodline_custody::changed_bodies::ChangedBodies;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::{Body, Digest, UpdateId, deflate_quickly};
@@ -48,6 +48,8 @@ pub(super) struct Passage {
 #[derive(Default)]
 struct Kept {
     bytes: u32,
+    /// What [`custody_proof::append`] adds to those.
+    tail_bytes: u16,
     in_memory: Option<Vec<u8>>,
     passage: Option<Box<Passage>>,
     /// Its writer's proof has been checked against the record, in this run.
@@ -62,7 +64,7 @@ pub(crate) struct Answers {
     memory_bytes: u64,
     /// Answers that have had their turn here and made way for others, and that may still be asked for.
     pub(super) displaced: BTreeSet<Load>,
-    pub(super) arrivals: Arrivals,
+    pub(super) changed_bodies: ChangedBodies,
 }
 
 impl Answers {
@@ -88,15 +90,25 @@ impl Answers {
         }
     }
 
-    fn insert(&mut self, load: Load, kept: Kept) {
+    fn insert(&mut self, load: Load, mut kept: Kept) {
+        let custody_proof = kept.passage.as_ref().and_then(|passage| passage.custody_proof.as_ref());
+        kept.tail_bytes = custody_proof::append(Vec::new(), custody_proof).len() as u16;
         if let Some(total) = self.total_of(&kept) {
             *total += u64::from(kept.bytes);
         }
+        self.note_change(load);
         self.kept.insert(load, kept);
+    }
+
+    fn note_change(&mut self, load: Load) {
+        if let Load::Body(id) = load {
+            self.changed_bodies.note(id);
+        }
     }
 
     fn take(&mut self, load: Load) -> Option<Kept> {
         let kept = self.kept.remove(&load)?;
+        self.note_change(load);
         if let Some(total) = self.total_of(&kept) {
             *total -= u64::from(kept.bytes);
         }
@@ -146,7 +158,7 @@ impl Answers {
     }
 
     pub(super) fn bytes_to_send(&self, load: Load) -> Option<u32> {
-        Some(self.kept.get(&load)?.bytes + custody_proof::append(Vec::new(), self.custody_proof(load)).len() as u32)
+        self.kept.get(&load).map(|kept| kept.bytes + u32::from(kept.tail_bytes))
     }
 
     pub(super) fn custody_proof(&self, load: Load) -> Option<&CustodyProof> {
@@ -229,9 +241,6 @@ impl Answers {
     }
 
     pub(super) fn put_on(&mut self, disk: &mut dyn Disk, shelf: Shelf, load: Load, row: &[u8]) {
-        if let Load::Body(id) = load {
-            self.arrivals.note(id);
-        }
         let replaced = self.take(load);
         // A true body replaces a false one where that is.
         let is_on_disk = shelf == Shelf::Disk || replaced.as_ref().is_some_and(|it| it.in_memory.is_none());
@@ -239,7 +248,7 @@ impl Answers {
             disk.put(Table::Answers, &encode(&load), row);
         }
         let (in_memory, passage) = ((!is_on_disk).then(|| row.to_vec()), replaced.and_then(|it| it.passage));
-        self.insert(load, Kept { bytes: row.len() as u32, in_memory, passage, is_proved: false.into() });
+        self.insert(load, Kept { bytes: row.len() as u32, in_memory, passage, ..Kept::default() });
     }
 
     pub(super) fn note_passage(&mut self, disk: &mut dyn Disk, load: Load, passage: Passage) {

@@ -168,6 +168,30 @@ impl Hub {
         receipts.map(|receipt| receipt.holder).filter(|&holder| !membership.is_lost(holder))
     }
 
+    /// The receipts that [`Self::members_holding`] counts.
+    pub(crate) fn members_receipts(&self, membership: &Membership, stream: Stream) -> Vec<&Holdings> {
+        let receipts = self.ledger.receipts_for(stream).filter(|receipt| !membership.is_lost(receipt.holder));
+        receipts.map(|receipt| &receipt.holdings).collect()
+    }
+
+    /// A device that is here speaks for itself: a notice may be from before it lost its disk.
+    fn is_here(&self, me: DeviceId, device: DeviceId) -> bool {
+        device == me || self.keepers.iter().any(|id| self.members[id].device == device)
+    }
+
+    /// This device's `own` hold, the receipts for a stream that this hub has been given, and those `notices` that count.
+    fn pledges_with<'a>(
+        &'a self,
+        own @ (me, _): (DeviceId, &'a Holdings),
+        stream: Stream,
+        notices: impl IntoIterator<Item = (DeviceId, &'a Holdings)>,
+    ) -> impl Iterator<Item = (DeviceId, &'a Holdings)> {
+        let receipts = self.ledger.receipts.get(&stream).into_iter().flatten();
+        let here = receipts.map(|(&device, receipt)| (device, &receipt.holdings)).chain([own]);
+        let afar = self.far_receipts.of(stream).map(|receipt| (receipt.holder, &receipt.holdings));
+        here.chain(notices.into_iter().chain(afar).filter(move |&(device, _)| !self.is_here(me, device)))
+    }
+
     pub(crate) fn doubts(&mut self) -> &mut Doubts {
         &mut self.ledger.doubts
     }
@@ -215,7 +239,7 @@ impl Hub {
                 writes.remove(id);
             }
         }
-        log.positions_of(disk, &writes, |_| true).into_iter().map(|(id, _, position)| (position, id)).collect()
+        log.positions_of(disk, &writes).into_iter().map(|(id, _, position)| (position, id)).collect()
     }
 
     /// A writer remembers one position for a write, and its third holder may have it only at another.
@@ -352,25 +376,16 @@ impl Hub {
 impl Replica {
     /// Everything that speaks of a stream: this device's own hold, its keepers' receipts, and the gossip state.
     pub(crate) fn pledges(&self, stream: Stream) -> impl Iterator<Item = (DeviceId, &Holdings)> {
-        let receipts = self.hub.ledger.receipts.get(&stream).into_iter().flatten();
-        // A device that is here speaks for itself: a notice may be from before it lost its disk.
-        let is_here = move |device| {
-            device == self.me.device || self.hub.keepers.iter().any(|id| self.hub.members[id].device == device)
-        };
-        let notices =
-            self.gossip.holdings().iter().filter(move |&(&device, held)| held.has_any_of(stream) && !is_here(device));
-        let here = receipts
-            .map(|(&device, receipt)| (device, &receipt.holdings))
-            .chain([(self.me.device, self.body_store.held())]);
-        let afar = self.hub.far_receipts.of(stream).filter(move |receipt| !is_here(receipt.holder));
-        here.chain(notices.map(|(&device, holdings)| (device, holdings)))
-            .chain(afar.map(|receipt| (receipt.holder, &receipt.holdings)))
+        let notices = self.gossip.holdings().iter().map(|(&device, holdings)| (device, holdings));
+        let notices = notices.filter(move |(_, held)| held.has_any_of(stream));
+        self.hub.pledges_with((self.me.device, self.body_store.held()), stream, notices)
     }
 
     /// Who holds a position, and the last position up to which it is the same devices.
     pub(crate) fn holders_at(&self, lane: Lane, position: Position) -> (Holders<'_>, u32) {
-        let (body_range, mut until, mut devices) = (BodyRange { lane, span: position.into() }, u32::MAX, Vec::new());
-        for (device, holdings) in self.pledges(position.stream) {
+        let (me, body_range) = (self.me.device, BodyRange { lane, span: position.into() });
+        let (mut devices, mut until) = self.gossip.holders_at(lane, position, |device| !self.hub.is_here(me, device));
+        for (device, holdings) in self.hub.pledges_with((me, self.body_store.held()), position.stream, []) {
             until = until.min(holdings.alike_until(body_range));
             devices.extend(holdings.covers(body_range).then_some(device));
         }

@@ -22,6 +22,7 @@ mod parts;
 mod placed_elsewhere;
 pub(crate) mod questions;
 mod refused;
+mod replays;
 mod runs;
 #[cfg(test)]
 mod scaling_tests;
@@ -55,7 +56,8 @@ pub(crate) use self::lost_spans::LostSpans;
 use self::own_bodies::AwaitedBodies;
 pub(crate) use self::own_receipts::{ReceiptSigner, signer};
 use self::parts::Outgoing;
-use self::subscription::{Replays, Subscription};
+use self::replays::Replays;
+use self::subscription::Subscription;
 pub(crate) use self::unshown::{MAX_NAMED, StandIns};
 pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
@@ -235,7 +237,7 @@ impl Hub {
         self.unreleased.forget(id);
         self.whole_copies.forget(id);
         self.parked.remove(&id);
-        self.replays.queued.remove(&id);
+        self.replays.dismiss(id);
         self.ledger.forget(id, member.device);
         if member.holds_data {
             // The camp may be a copy short now.
@@ -387,6 +389,8 @@ impl Replica {
             (self.membership.is_divided() && !self.log.retains(position.into()))
                 || self.log.cuts().is_of_editions(position.stream)
                 || BodyRange::both(position).iter().any(|&it| self.gossip.holders_of(&self.membership, it).has_firm())
+                // Its members have their own writes still, and would hand them to its successor.
+                || (position.stream == self.stream && self.outbox.are_copied_through(&*self.cx.disk, position))
         };
         for (id, message) in self.hub.take_releasable(self.me.role, &self.log, &self.exchanges, is_pledged_elsewhere) {
             if let Err(fault) = self.hub.deliver(&mut self.cx, &mut self.links, id, message) {

@@ -88,7 +88,7 @@ impl Waiting {
             cx.timers.set(Timer::Review, cx.now);
             links.upstream.into_iter().for_each(|hub| list_kept(cx, links, hub, &Vec::from_iter(ended.clone())));
         }
-        let positions = log.positions_of(&*cx.disk, &unlocated, |_| true).into_iter();
+        let positions = log.positions_of(&*cx.disk, &unlocated).into_iter();
         let items = BTreeSet::from_iter(positions.filter_map(|(.., position)| Some(log.holder_of(position)?.0)));
         items.into_iter().filter_map(|offset| log.contents(&*cx.disk, offset)).collect()
     }

@@ -85,6 +85,9 @@ impl Replica {
             // Somebody is waiting now.
             self.retry_parked(true);
         }
+        if self.hub.replays.hold(id, number, query) {
+            return Ok(());
+        }
         let live = matches!(self.hub.subscription(id)?, Subscription::Live(_));
         if let (NO_REQUEST, Query::Search(search)) = (number, query) {
             let answer = take_repeated_search(&mut self.cx, &self.log, &mut self.fetch_requests, search);
@@ -222,19 +225,14 @@ impl Replica {
                 }
             }
             Query::Stage { original, stand_in: id } => {
-                let mut others = HighWaterMarks::default();
-                let heads = self.log.heads().of(id.writer.device);
-                heads.lasts().filter(|last| last.writer != id.writer).for_each(|last| others.add(last));
-                others.add(UpdateId { seq: id.seq.saturating_sub(1), ..*id });
-                let positions = self.log.positions_of_writes(disk, id.writer.device, &others, |it| it.id == *id);
-                let standings =
-                    positions.into_iter().map(|(_, lane, position)| self.holders_at(lane, position).0.standing());
+                let stubs = self.log.stubs_of(disk, [*id]).into_iter();
+                let standings = stubs.map(|(position, stub)| self.holders_at(stub.lane, position).0.standing());
                 Answer::Stage { original: *original, stage: standings.max().unwrap_or_default().stage() }
             }
             Query::List(list) => {
                 let (records, next) = self.log.list(disk, list, &self.membership);
                 if list.window.is_some() && self.log.index().has_lists_to_save() && !self.is_read_only {
-                    self.fold_soon();
+                    self.log.fold_soon(&mut self.cx);
                 }
                 shortened(Answer::Page { records, next, scope }, MAX_ANSWER_BYTES, |_| 0)
             }

@@ -57,7 +57,7 @@ impl Replica {
         let keeps_own_copies = self.has_cache() && self.room == Room::Ample && is_bar_lowered(&self.membership);
         let furthest = if keeps_own_copies { Standing::Lasting } else { Standing::Settled };
         // One write's mark may rest on the one before.
-        evidence.writes.sort_by_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
+        evidence.writes.sort_by_cached_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
         for (id, position) in evidence.writes {
             if self.membership.is_divided() {
                 self.waiting.release_settled(&mut *self.cx.disk, (id, position), |body_range| {
@@ -160,7 +160,8 @@ impl Replica {
             // A record that has been released is at most leased, and its texts went with the release.
             let is_kept = if self.has_cache() { self.cache.owns(record) } else { !is_held };
             if let Some(body) = body.filter(|_| is_kept && needed()) {
-                Cache::put_body(&mut *self.cx.disk, record, update.id, &body);
+                let put = if self.outbox.has_compressed() { Cache::put_compressed_body } else { Cache::put_body };
+                put(&mut *self.cx.disk, record, update.id, &body);
             }
         }
         if !self.has_cache() {
