@@ -9,6 +9,7 @@ mod blocked;
 mod bodies;
 mod carrying;
 mod deltas;
+mod drafts;
 pub(crate) mod drive_rounds;
 pub(crate) mod drives;
 pub(crate) mod false_bundles;
@@ -254,6 +255,11 @@ impl Exchange {
             self.loading.start_afresh();
         }
         self.loading.set_allowance(bytes.saturating_sub(self.outgoing.as_ref().map_or(0, Outgoing::bytes_left) as u64));
+    }
+
+    /// Whether summaries are left to cross a link that may be too short for them.
+    pub fn is_kept_for_summaries(&self) -> bool {
+        self.ration.is_in_force()
     }
 
     pub fn is_paused(&self) -> bool {
@@ -510,6 +516,7 @@ impl Replica {
         if bond != Bond::Aside || !self.me.role.is_vehicle() {
             self.join_exchange(id);
         }
+        self.links.peer(id).into_iter().for_each(|peer| self.waiting.turns.note_heard(peer.device, self.cx.now));
         self.pass_on_waiting();
         self.hub.health_check_soon(&mut self.cx, self.me.role, &self.exchanges);
         self.cx.timers.set(Timer::Tidy, self.cx.now + crate::TIDY_EVERY);
@@ -731,13 +738,18 @@ impl Replica {
                 }
                 let keeping = exchange.answer_repeats(&writes, &self.waiting);
                 keeping.into_iter().for_each(|keeping| self.send(id, keeping));
+                self.waiting.turns.entrust(writes.iter().map(|handed| handed.write.update.id));
                 for handed in writes {
                     if !self.take_handed(id, handed.clone())? && self.me.role.is_vehicle() {
                         let allowance = self.budget().for_transit().total;
                         self.transit.put_write(&mut *self.cx.disk, &handed, allowance, self.cx.now);
                     }
                 }
-                self.cx.timers.set(Timer::Seal, self.cx.now + SEAL_BATCHES_AFTER);
+                let is_arriving =
+                    |link: &&crate::link::Link| link.peer.as_ref().is_some_and(|it| it.role == Role::Handheld);
+                if !self.links.get(&id).filter(is_arriving).is_some_and(|link| self.can_keep_writes_from(link)) {
+                    self.cx.timers.set(Timer::Seal, self.cx.now + SEAL_BATCHES_AFTER);
+                }
             }
             SyncMessage::Keeping(writes) if self.hub.has_member(id) => {
                 self.hub.note_kept(&mut self.cx, &mut self.links, &self.waiting, id, writes)
@@ -752,6 +764,7 @@ impl Replica {
             SyncMessage::StopRelaying => exchange.relaying.iter_mut().for_each(Relaying::stop),
             SyncMessage::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
             SyncMessage::Blocked(writes) => {
+                self.waiting.turns.entrust(writes.iter().copied());
                 blocked::answer_blocked(&mut self.cx, &self.log, &self.waiting, &mut self.links, id, writes)
             }
             SyncMessage::Lacking(writes) => exchange.unblocking.take_want(writes),
@@ -860,7 +873,7 @@ impl Replica {
             SyncMessage::Unplaced(writes) => carrying::answer_unplaced(
                 &mut self.cx,
                 &self.log,
-                &self.waiting,
+                &mut self.waiting,
                 self.room,
                 &mut self.links,
                 id,
@@ -871,6 +884,7 @@ impl Replica {
             // One that cannot be placed yet is not kept, since it will come in its segment after all that it depends on.
             SyncMessage::Overtaking(handed) => {
                 if !self.log.heads().has(handed.write.update.id) && can_place_now(&self.duty, &self.log, &handed) {
+                    self.waiting.turns.entrust([handed.write.update.id]);
                     self.take_waiting(id, *handed)?;
                 }
             }
@@ -924,6 +938,9 @@ impl Replica {
     /// Moves every exchange on, after whatever has happened.
     pub(crate) fn advance_exchanges(&mut self) {
         self.seal_for_parked_vehicles();
+        for &keeper in self.hub.keepers.iter().filter(|_| self.districts.is_divided()) {
+            self.exchanges.extend_drafts(&mut self.cx, &self.log, keeper);
+        }
         while self.me.role.is_vehicle()
             && let Some(id) = self.exchanges.next_turn(&mut self.cx, &mut self.links)
         {
@@ -1042,14 +1059,15 @@ impl Replica {
             self.links.get_mut(&id)?.pacer.as_mut()?.note_extra(self.cx.now, bytes);
             return Some(extra);
         }
-        if !exchange.waiting_due.is_empty() {
+        // A waiting write takes the room of twenty summaries, and cannot be shown yet. Only a phone's are in enough danger.
+        let may_copy = self.me.role == Role::Handheld || !exchange.ration.is_in_force();
+        if !exchange.waiting_due.is_empty() && may_copy {
             return self
                 .waiting
                 .next_waiting(&*self.cx.disk, (self.duty, &mut self.hub), &mut self.exchanges, id)
                 .or_else(|| self.next_bulk(id));
         }
-        // A carried write takes the room of twenty summaries, and cannot be shown yet. Only a phone's are in enough danger.
-        if !exchange.carried_due.is_empty() && (self.me.role == Role::Handheld || !exchange.ration.is_in_force()) {
+        if !exchange.carried_due.is_empty() && may_copy {
             return self.exchanges.next_carried(&*self.cx.disk, &mut self.waiting, id).or_else(|| self.next_bulk(id));
         }
         if !exchange.overtakers.is_empty() {

@@ -1,4 +1,4 @@
-# Receipts stay in their district, so a posted phone hears that its write is lasting only if it hands it in again.
+# Receipts stay in their district, so a posted phone hears that its write is lasting only if its new hub sends for them.
 camp a1 s0 h0 h1 h2  # The last is no keeper.
 camp a2 s1
 camp a3 s2
