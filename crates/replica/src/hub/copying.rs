@@ -16,9 +16,8 @@ use crate::hub::intake::can_place_now;
 use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Bond};
 use crate::link::{LOCAL, Link, Links, PONG_WITHIN, Shared};
-use crate::log::{Handed, Write};
+use crate::log::Handed;
 use crate::member::Settled;
-use crate::membership::Membership;
 use crate::storage::eviction::Use;
 use crate::sync::{Exchange, Exchanges};
 use crate::timers::Timer;
@@ -33,10 +32,6 @@ pub(crate) const PARKED_AFTER: Millis = Millis::seconds(45);
 const SHORTEST_PAUSE: Millis = Millis::seconds(5);
 /// The runs that a member is remembered to have lost. It is far more than a phone makes between two passes.
 const MAX_FORGOTTEN: usize = 1024;
-
-fn verify_whole_or_bare(write: &Write, membership: &Membership) -> Result<(), Fault> {
-    if write.lacks_its_body() { write.verify_summary(membership) } else { write.verify(membership) }
-}
 
 impl Exchanges {
     /// Stops the bulk on this device's links, both ways, except with a vehicle that is only passing.
@@ -160,7 +155,7 @@ impl Replica {
             }
             Copying::Second(copy) if is_from_hub && from != LOCAL => {
                 let write = &copy.handed.write;
-                verify_whole_or_bare(write, &self.membership)?;
+                self.second_copies.weighed.verify(&copy.handed, &self.membership)?;
                 let what = if copy.rank() == Rank::Third { Use::FreshCopy } else { Use::SecondCopy };
                 self.make_room_for(what, write.bytes());
                 let budget = self.budget();
@@ -175,7 +170,7 @@ impl Replica {
                 self.take_copying(from, Copying::Second(copy))?;
             }
             Copying::Second(mut copy) if self.hub.has_member(from) => {
-                verify_whole_or_bare(&copy.handed.write, &self.membership)?;
+                self.second_copies.weighed.verify(&copy.handed, &self.membership)?;
                 self.make_room_for(Use::FreshCopy, copy.handed.write.bytes());
                 let (id, budget) = (copy.handed.write.update.id, self.budget());
                 let earlier = copy.earlier_holder.take().and_then(|holder| self.hub.link_to(holder));
@@ -394,7 +389,10 @@ impl Replica {
         let peers = links.filter(|&link| self.links.has_compared_memberships(link)).filter_map(|link| {
             let peer = self.links.peer(link)?;
             let can_relay = peer.bond == Bond::Far && !peer.role.is_vehicle();
-            let is_full = hub.members.get(&link).is_some_and(|member| member.is_full());
+            // While a pass has summaries left, it is as short of room as a full member is.
+            let is_busy =
+                peer.role.is_vehicle() && self.exchanges.get(&link).is_some_and(Exchange::is_kept_for_summaries);
+            let is_full = is_busy || hub.members.get(&link).is_some_and(|member| member.is_full());
             Some(Candidate { link, device: peer.device, can_relay, is_full })
         });
         let own = (!self.is_full()).then_some(Candidate {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use floodline_disk::Disk;
 use floodline_record::UpdateId;
 
-use super::placed_elsewhere::turn_of;
+use super::turns::{HeldWrite, Source};
 use super::waiting::Wait;
 use super::whole_copies::Progress;
 use crate::bodies::BodyStore;
@@ -144,19 +144,35 @@ impl Replica {
         }
         if self.hub.take_if_stray(from, id, &self.membership, self.me.camp) {
             if !known {
-                self.waiting.put_stray(&mut *self.cx.disk, handed, turn_of(self.me.device, self.cx.now));
+                self.waiting.put_stray(&mut self.cx, handed, self.me.device);
             }
             return Ok(true);
         }
-        if can_place(&self.duty, &self.log, id, &Wait::of(&handed)) {
+        let (writer, peer) = (self.hub.link_to(id.writer.device), self.links.peer(from));
+        let source = match peer {
+            _ if writer == Some(from) => Source::Member,
+            Some(peer) if peer.device == id.writer.device => Source::StuckWriter,
+            Some(peer) if self.me.role.is_vehicle() && !peer.role.is_vehicle() => Source::Hub(peer.device),
+            _ => Source::Holder,
+        };
+        let (is_from_writer, is_shown) = (source == Source::Member, self.log.heads().has(id));
+        let is_entrusted = self.waiting.turns.take_entrusted(id) || from == crate::link::LOCAL;
+        let copy = HeldWrite { id, source, is_writer_here: writer.is_some(), is_shown };
+        let is_own_turn = !self.membership.is_divided() || (is_entrusted && !is_shown) || copy.is_to_be_placed_here();
+        let is_ready = can_place(&self.duty, &self.log, id, &Wait::of(&handed));
+        if is_ready && (is_own_turn || self.waiting.admits_out_of_turn(id, self.cx.now)) {
             self.hub.pass_to_stragglers(&mut self.cx, &self.log, self.duty, &mut self.links, &self.exchanges, &handed);
             self.place(Some(from), handed);
             self.place_waiting();
             return Ok(true);
         }
-        let is_from_writer = self.hub.link_to(id.writer.device) == Some(from);
+        if is_ready {
+            // The review defers it.
+            self.cx.timers.set(Timer::Review, self.cx.now);
+        }
         if !known || (is_from_writer && self.waiting.is_carried(id)) {
             self.waiting.put(&mut *self.cx.disk, handed, None);
+            self.waiting.note_source(id, source, self.cx.now);
             self.hub.whole_copies.prune(|write| self.waiting.has_unplaced(write));
             for to in self.hub.holders_of_waiting(
                 &self.log,
@@ -178,8 +194,11 @@ impl Replica {
     }
 
     pub(crate) fn place_waiting(&mut self) {
-        // The summaries that are still to come may show that another holder has placed a carried write.
-        let defers_carried = !self.waiting.is_empty() && self.exchanges.expect_summaries(self.cx.now, &self.links);
+        // The summaries that are still to come may show that another holder has placed a write. Each would also cut short the
+        // segment of those that were placed before it came.
+        if self.waiting.is_empty() || self.exchanges.expect_summaries(self.cx.now, &self.links) {
+            return;
+        }
         loop {
             // The rest waits for the next commit.
             if self.placed_from_waiting >= self.budget().movable_bytes() {
@@ -188,10 +207,15 @@ impl Replica {
             if self.hub.unreleased.is_ahead_of_keepers() {
                 return self.cx.timers.set(Timer::Review, self.cx.now + CATCH_UP_WITHIN);
             }
-            let ready = self.waiting.first_ready(&self.log, |id, wait| {
-                !(defers_carried && self.waiting.is_carried(id)) && can_place(&self.duty, &self.log, id, wait)
-            });
-            let Some(handed) = ready.and_then(|id| self.waiting.load(&*self.cx.disk, id)) else { return };
+            let ready = self.waiting.first_ready(&self.log, |id, wait| can_place(&self.duty, &self.log, id, wait));
+            let Some(id) = ready else { return };
+            let is_writer_here = self.hub.link_to(id.writer.device).is_some();
+            if self.membership.is_divided()
+                && self.waiting.defer_unless_due(&self.cx, &self.log, self.me.device, id, is_writer_here)
+            {
+                continue;
+            }
+            let Some(handed) = self.waiting.load(&*self.cx.disk, id) else { return };
             self.placed_from_waiting += handed.write.bytes();
             self.place(None, handed);
         }

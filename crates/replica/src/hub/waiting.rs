@@ -1,5 +1,6 @@
 //! Writes that cannot be placed yet, and who else holds them meanwhile.
 
+mod deferrals;
 mod queues;
 
 use std::collections::BTreeSet;
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use self::queues::Queues;
 use super::runs::Runs;
+use super::turns::{Source, Turns};
 use super::whole_copies::Progress;
 use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::camp::discovery::Hearing;
@@ -25,13 +27,14 @@ use crate::hub::Hub;
 use crate::index::Mentions;
 use crate::link::Links;
 use crate::link::fault::Fault;
-use crate::link::message::{Awaited, Bond, Message, SyncMessage, ToMember};
+use crate::link::message::{Awaited, Bond, Message, SyncMessage, ToHub, ToMember};
 use crate::log::indexed::IndexedLog;
 use crate::log::{Handed, Log, Segment};
 use crate::member::STUCK_AFTER;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, encode};
 use crate::sync::Exchanges;
+use crate::sync::placed::Claim;
 use crate::timers::Timer;
 use crate::version::{Position, VersionVector};
 use crate::waits::{Elapsed, Waits};
@@ -60,6 +63,9 @@ pub(crate) struct Waiting {
     unplaced_since: Waits<UpdateId>,
     /// How many have been taken in since this start.
     taken: u64,
+    pub turns: Turns,
+    /// The deferred writes that the log has, and whose positions have yet to be looked up.
+    unlocated: BTreeSet<UpdateId>,
 }
 
 pub(super) struct Wait {
@@ -83,8 +89,9 @@ pub(super) struct Wait {
     carriers: usize,
     /// Until then it is left for its writer's hub to place.
     deferred_until: Option<Millis>,
-    /// No write is deferred twice.
-    pub was_deferred: bool,
+    /// No other position will do, so it is placed as soon as it can be.
+    pub is_due: bool,
+    source: Source,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,7 +117,8 @@ impl Wait {
             deliveries: None,
             carriers: 0,
             deferred_until: None,
-            was_deferred: false,
+            is_due: false,
+            source: Source::Holder,
         }
     }
 }
@@ -119,8 +127,18 @@ impl Waiting {
     pub fn open(disk: &dyn Disk) -> Self {
         let (writes, runs) = Default::default();
         let unplaced_since = Waits::open(disk, "dependencies");
-        let mut waiting =
-            Self { writes, runs, has_gained: true, has_lost: false, has_new_mark: false, unplaced_since, taken: 0 };
+        let (turns, unlocated) = (Turns::open(disk), BTreeSet::new());
+        let mut waiting = Self {
+            writes,
+            runs,
+            has_gained: true,
+            has_lost: false,
+            has_new_mark: false,
+            unplaced_since,
+            taken: 0,
+            turns,
+            unlocated,
+        };
         disk.each(Table::Waiting, &[], |_, row: Row| waiting.remember(row));
         waiting
     }
@@ -248,6 +266,7 @@ impl Waiting {
         let (has_gained, has_lost) = (std::mem::take(&mut self.has_gained), std::mem::take(&mut self.has_lost));
         if has_gained || has_lost {
             self.unplaced_since.keep_only(cx, Vec::from_iter(self.unplaced_ids()));
+            self.turns.note_time(cx, self.writes.unplaced(..).map(|(id, wait)| (id, wait.deferred_until.is_some())));
         }
         if has_lost {
             // A run still names the pasts of its writes that have been given positions elsewhere.
@@ -257,28 +276,22 @@ impl Waiting {
         self.runs.note_change_to_all();
     }
 
-    /// Returns the writes whose deferrals have ended.
-    pub(super) fn end_deferrals(&mut self, now: Millis) -> BTreeSet<UpdateId> {
-        self.writes.end_deferrals(now)
+    pub(super) fn has(&self, id: UpdateId) -> bool {
+        self.writes.get(id).is_some()
     }
 
-    /// Keeps a write that a member has brought from another camp. It has had its carriers there.
-    pub(super) fn put_stray(&mut self, disk: &mut dyn Disk, handed: Handed, until: Millis) {
-        let id = handed.write.update.id;
-        self.put(disk, handed, None);
-        self.note_stray(id, until);
-    }
-
-    pub(super) fn note_stray(&mut self, id: UpdateId, until: Millis) {
-        self.writes.change(id, |wait| {
-            wait.deliveries = Some(COPIES - 1);
-            (wait.deferred_until, wait.was_deferred) = (Some(until), true);
-        });
-    }
-
-    /// Defers each carried write that the log has. This happens once to a write.
-    pub(super) fn defer_shown(&mut self, log: &Log, until: Millis) {
-        self.writes.defer_within(log.heads(), until);
+    /// Lets go of a copy whose position the `holders` have given receipts for, if those make it settled.
+    pub(crate) fn release_settled(
+        &mut self,
+        disk: &mut dyn Disk,
+        (id, position): Claim,
+        holders: impl FnOnce(BodyRange) -> (Standing, Option<Release<UpdateId>>),
+    ) {
+        if let Some(wait) = self.writes.get(id).filter(|wait| wait.position == Some(position))
+            && let (Standing::Settled, Some(release)) = holders(BodyRange { lane: wait.lane, span: position.into() })
+        {
+            self.remove(disk, release);
+        }
     }
 
     pub fn count_taken(&self) -> u64 {
@@ -401,6 +414,13 @@ impl Waiting {
     }
 }
 
+/// Tells another device that is this one's hub of writes that wait here.
+pub(super) fn list_kept(cx: &mut Context, links: &mut Links, hub: LinkId, writes: &[UpdateId]) {
+    for part in writes.chunks(MAX_LISTED).filter(|_| hub != crate::link::LOCAL) {
+        links.send(cx, hub, Message::from(SyncMessage::Keeping(part.to_vec())).packed());
+    }
+}
+
 impl Exchanges {
     pub(super) fn pass_waiting_to(&mut self, waiting: &Waiting, to: LinkId, writes: Vec<UpdateId>) {
         let Some(exchange) = self.get_mut(&to) else { return };
@@ -505,7 +525,7 @@ impl Replica {
         for to in self.hub.holding_waiting.difference(&before).copied().collect::<Vec<_>>() {
             let writes = Vec::from_iter(self.waiting.unplaced().map(|(id, _)| id));
             if self.links.upstream == Some(to) {
-                writes.chunks(MAX_LISTED).for_each(|part| self.send_packed(to, SyncMessage::Keeping(part.to_vec())));
+                list_kept(&mut self.cx, &mut self.links, to, &writes);
             } else {
                 self.exchanges.pass_waiting_to(&self.waiting, to, writes);
             }
@@ -518,6 +538,7 @@ impl Replica {
         for &id in &last_copies {
             if !self.waiting.has_unplaced(id) {
                 self.waiting.note_placed(&mut *self.cx.disk, id, None);
+                self.waiting.make_due(id);
             }
         }
         match self.links.upstream.filter(|hub| self.exchanges.contains_key(hub)) {
@@ -577,23 +598,50 @@ impl Replica {
         }
     }
 
-    /// Deals with the carried writes that are in `segment`, which the log has.
+    /// Deals with the waiting writes that are in `segment`, which the log has. They need no other position.
     pub(crate) fn store_carried(&mut self, segment: &Segment) {
         if self.waiting.is_empty() || !self.membership.is_divided() {
             return;
         }
-        // A core earns no receipts, so the write may still need a position in this district. It is shown meanwhile.
-        if !segment.cut.is_empty() {
-            let until = self.waiting.end_of_deferral(self.me.device, self.cx.now);
-            return self.waiting.defer_shown(&self.log, until);
-        }
+        self.waiting.turns.note_heard(segment.span.stream.0.device, self.cx.now);
+        // A writer needs a witness for a position, and nobody attests what is only in a core. So a write that its writer has
+        // handed in is left at a core's position only if the writer knew of that already.
+        let is_left_there = |id: UpdateId, position| match self.hub.link_to(id.writer.device) {
+            Some(writer) => segment.cut.is_empty() || self.hub.ledger.has(writer, id, position),
+            None => true,
+        };
+        let found = self.waiting.find_in(&*self.cx.disk, &self.membership, segment, is_left_there);
         let (budget, logged) = (self.budget(), (&*self.log, &self.membership));
-        for (id, lane, position) in self.waiting.store(&mut self.cx, logged, &mut self.body_store, budget, segment) {
-            // A member that is not told keeps its copy, and lists it again when it next joins.
-            if !self.hub.unreleased.is_ahead_of_keepers() {
+        let stored = self.waiting.store(&mut self.cx, logged, &mut self.body_store, budget, segment, &found);
+        let mut kept = Vec::new();
+        for (position, handed) in found {
+            let (id, lane) = (handed.write.update.id, Lane::of(&handed.write.update));
+            if self.waiting.has(id) && !self.waiting.has_unplaced(id) {
+                continue;
+            }
+            let awaited = Awaited { id, position, lane, standing: Standing::Lasting, teller: None };
+            if !stored.contains(&id) {
+                self.waiting.put(&mut *self.cx.disk, handed, Some(position));
+                kept.push(awaited);
+            }
+            if self.hub.unreleased.is_ahead_of_keepers() {
+                // A member that is not told keeps its copy, and lists it again when it next joins.
+            } else if segment.cut.is_empty() {
                 self.report_placed(None, id, lane, position);
+            } else {
+                // Only a hub's evidence can show its members that their copies may go.
+                let (writer, holders) =
+                    (self.hub.link_to(id.writer.device), self.hub.whole_copies.members(id, Progress::Sent));
+                for holder in Vec::from_iter(holders.filter(|&it| Some(it) != writer)) {
+                    self.tell(holder, ToMember::Taken(id, Some(position)));
+                    self.hub.ledger.expect(holder, awaited);
+                }
+                if let Some(writer) = writer.filter(|&it| self.hub.ledger.has(it, id, position)) {
+                    self.tell(writer, ToMember::Taken(id, Some(position)));
+                }
             }
         }
+        kept.chunks(MAX_LISTED).for_each(|part| self.links.tell_hub(&mut self.cx, ToHub::Await(part.to_vec())));
     }
 
     pub(crate) fn take_carried(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
@@ -613,12 +661,15 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use floodline_fleet::Role::{Handheld, Truck};
+    use floodline_record::{Update, UpdateId};
     use serde_json::json;
 
     use crate::hub::intake;
     use crate::link::LOCAL;
+    use crate::log::Segment;
     use crate::member::Outbox;
     use crate::testbed::{Testbed, noise};
+    use crate::version::Position;
     use crate::{Millis, Replica};
 
     /// How many waiting writes a truck looks at for each event, while it carries `count` that a core has shown, and as many
@@ -633,21 +684,31 @@ mod tests {
         let shown = Vec::from_iter((0..count).map(|_| write(&mut bed)));
         bed.meet(truck, writer);
         let stuck = Vec::from_iter((0..=count).map(|_| write(&mut bed)));
-        let Replica { waiting, cx, log, .. } = &mut bed.devices[truck];
+        let first_shown = shown[0].write.update.id;
+        let Replica { waiting, cx, log, membership, .. } = &mut bed.devices[truck];
         for handed in shown.into_iter().chain(stuck.into_iter().skip(1)) {
             let id = handed.write.update.id;
             waiting.put(&mut *cx.disk, handed, None);
             waiting.note_carried(id);
         }
-        let until = cx.now + Millis::hours(24);
-        waiting.defer_shown(log, until);
+        let shown = Vec::from_iter(waiting.unplaced_ids().filter(|&id| log.heads().has(id)));
+        shown.into_iter().for_each(|id| waiting.defer(id, cx.now + Millis::hours(24)));
+        let segment = Segment::new(
+            Position { stream: log.vector().iter().next().unwrap().0, n: 1 }.into(),
+            Default::default(),
+            &[],
+            vec![Update {
+                id: UpdateId { seq: u32::MAX, ..first_shown },
+                ..waiting.load(&*cx.disk, first_shown).unwrap().write.update
+            }],
+        );
         waiting.note_time(cx);
         assert_eq!((waiting.unplaced().count(), waiting.unplaced_ids().count()), (count, 2 * count));
 
         waiting.writes.looks.take();
         assert_eq!(waiting.first_ready(log, |id, wait| intake::has_past_of(log, id, wait)), None);
         let for_an_entry = waiting.writes.looks.take();
-        waiting.defer_shown(log, until);
+        assert!(waiting.find_in(&*cx.disk, membership, &segment, |_, _| true).is_empty());
         let for_a_core = waiting.writes.looks.take();
         assert_eq!(waiting.to_be_carried(waiting.count_taken() - 1, true, true, cx.elapsed()).count(), 1);
         let for_an_arrival = waiting.writes.looks.take();
@@ -669,8 +730,8 @@ mod tests {
         bed.create(writer, json!({"status": "missing"}));
         let mark = bed.create(writer, json!({"name": "Ana Ruiz", "withheld": true}));
         let handed = bed.devices[writer].outbox.handed(&*bed.devices[writer].cx.disk, mark).unwrap();
-        let Replica { waiting, cx, log, .. } = &mut bed.devices[desk];
-        waiting.put_stray(&mut *cx.disk, handed, cx.now + Millis::hours(96));
+        let Replica { waiting, cx, log, me, .. } = &mut bed.devices[desk];
+        waiting.put_stray(cx, handed, me.device);
         assert_eq!(waiting.held_back_in_order(log), [mark]);
         let Reply::Marks(marks) = bed.ask(desk, Request::Marks { known: None }) else { panic!("no marks") };
         assert_eq!(marks.held_back.len(), 1);
