@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** A graph keeps its withdrawn imports by key, sorts entries into people by union and find, and remembers each person until it changes. The totals and the privacy screen go through each set of linked entries once.
 
-**Cost and limits.** The search takes under a second: [the figures](../one-rule-for-people.md#cost). Ordering a person's accounts is still quadratic, and the work still runs on the threads that serve requests.
+**Cost and limits.** The search takes under a second: [the figures](../one-rule-for-people.md#cost). Ordering a person's accounts has since become linear for the usual shapes, and pages have threads of their own: [the figures and the limits](../the-desk-on-large-inputs.md#one-person-with-many-entries).
 
-**Test.** `a_person_is_worked_out_once_for_all_their_entries_and_again_after_a_change` in `crates/desk/src/people.rs`.
+**Test.** `a_person_is_worked_out_once_for_all_their_entries_and_again_after_a_change` in `crates/desk/src/people.rs`, and `thousands_of_sightings_take_a_few_comparisons_each` in `crates/desk/src/news/order/tests.rs`.

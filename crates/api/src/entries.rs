@@ -188,23 +188,52 @@ impl RecordView {
     /// When a value was written. If it has been put back after vandalism, or kept in a dispute, that is when it was
     /// first written. One that was written again goes by its original, which is what other entries name.
     pub fn stamp(&self, field: &str, value: &ValueView) -> Option<Stamp> {
-        self.traced(field, value, DATED.contains(&field))
+        self.writing(field, value).first
     }
 
-    /// As `stamp`, but a value that was kept goes by the edit that kept it.
-    pub(crate) fn last_written(&self, field: &str, value: &ValueView) -> Option<Stamp> {
-        self.traced(field, value, false)
+    /// The notes on a field that begin with this prefix. Most records have none, and looking allocates nothing.
+    fn notes_on(&self, prefix: &str, field: &str) -> &[ValueView] {
+        let from = (std::ops::Bound::Included(prefix), std::ops::Bound::Unbounded);
+        match self.fields.range::<str, _>(from).next().filter(|(name, _)| name.starts_with(prefix)) {
+            Some(_) => self.fields.get(&format!("{prefix}{field}")).map_or(&[], Vec::as_slice),
+            None => &[],
+        }
     }
 
-    fn traced(&self, field: &str, value: &ValueView, follows_kept: bool) -> Option<Stamp> {
-        let noted = |note: &ValueView| Stamp::deserialize(&note.value).ok();
-        let restored = self.values(&format!("{RESTORED}{field}")).find(|it| it.by == value.by && it.by_shelter);
-        let own = restored.and_then(noted).or(Some(Stamp { at: value.at, by: value.by? }))?;
-        let kept = self.values(&format!("{KEPT}{field}")).find(|it| it.by == Some(own.by) && follows_kept);
-        let Stamp { at, by } = kept.and_then(noted).unwrap_or(own);
-        let original = value.stands_for.filter(|&original| value.by == Some(by) && original != self.id);
-        Some(Stamp { at, by: if self.is_create(by) { self.id } else { original.unwrap_or(by) } })
+    pub(crate) fn writing<'a>(&'a self, field: &str, value: &'a ValueView) -> Writing<'a> {
+        self.tracer(field)(value)
     }
+
+    /// Each of a field's `values`.
+    pub(crate) fn writings<'a>(&'a self, field: &str) -> impl Iterator<Item = Writing<'a>> + use<'a> {
+        self.values(field).map(self.tracer(field))
+    }
+
+    fn tracer<'a>(&'a self, field: &str) -> impl Fn(&'a ValueView) -> Writing<'a> + use<'a> {
+        let kept = if DATED.contains(&field) { self.notes_on(KEPT, field) } else { &[] };
+        let restored = self.notes_on(RESTORED, field);
+        move |value| {
+            let noted = |note: &ValueView| Stamp::deserialize(&note.value).ok();
+            let restored = restored.iter().find(|it| it.by == value.by && it.by_shelter && !it.removed);
+            let own = restored.and_then(noted).or(value.by.map(|by| Stamp { at: value.at, by }));
+            let kept = own.and_then(|own| kept.iter().find(|it| it.by == Some(own.by) && !it.removed)).and_then(noted);
+            let credited = |Stamp { at, by }| {
+                let original = value.stands_for.filter(|&original| value.by == Some(by) && original != self.id);
+                Stamp { at, by: if self.is_create(by) { self.id } else { original.unwrap_or(by) } }
+            };
+            Writing { value, first: kept.or(own).map(credited), last: own.map(credited) }
+        }
+    }
+}
+
+/// A value, and when it was written.
+#[derive(Clone, Copy)]
+pub(crate) struct Writing<'a> {
+    pub value: &'a ValueView,
+    /// Its `stamp`.
+    pub first: Option<Stamp>,
+    /// The same, but a value that was kept goes by the edit that kept it.
+    pub last: Option<Stamp>,
 }
 
 /// Whether a value of a link or a mark says "no". The command line writes it as text.

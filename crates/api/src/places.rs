@@ -37,12 +37,9 @@ impl Place {
 
     /// Every concurrent place of a record, once each. A roster or a supply with no place still has its camp.
     pub fn all(view: &RecordView) -> Vec<Self> {
-        let mut all: Vec<Self> = Vec::new();
-        for place in view.values(PLACE).map(Self::in_value).filter(|place| !place.name.is_empty()) {
-            if all.iter().all(|other| other.key() != place.key()) {
-                all.push(place);
-            }
-        }
+        let (mut all, mut keys) = (Vec::from_iter(view.values(PLACE).map(Self::in_value)), BTreeSet::new());
+        let is_alone = all.len() == 1;
+        all.retain(|place| !place.name.is_empty() && (is_alone || keys.insert(place.key())));
         if all.is_empty() && belongs_to_a_camp(view) && !view.pending.iter().any(|field| field == PLACE) {
             let camp = stated_camp(view, view.values(CAMP)).or_else(|| view.camp.clone()).unwrap_or_default();
             all.extend(Some(Self { name: String::new(), camp }).filter(|place| !place.is_empty()));
@@ -88,7 +85,12 @@ fn stated_camp<'a>(view: &RecordView, values: impl Iterator<Item = &'a ValueView
     (!camps.is_empty() || view.pending.iter().any(|field| field == CAMP)).then(|| camps.join(" / "))
 }
 
-fn camp_of(view: &RecordView, place: &ValueView, home_camp: impl Fn(DeviceId) -> Option<String>) -> Option<String> {
+fn camp_of<'a>(
+    view: &RecordView,
+    camps: &crate::Details<'a>,
+    place: &'a ValueView,
+    home_camp: impl Fn(DeviceId) -> Option<String>,
+) -> Option<String> {
     if belongs_to_a_camp(view) {
         return stated_camp(view, view.values(CAMP)).or_else(|| view.camp.clone());
     }
@@ -101,9 +103,9 @@ fn camp_of(view: &RecordView, place: &ValueView, home_camp: impl Fn(DeviceId) ->
     // A revoked device's word on who first wrote a place is not taken, but nor is the place its own.
     let is_put_back =
         place.revoked && view.values(&format!("{RESTORED}{PLACE}")).any(|note| note.by == Some(written.by));
-    let own = stated_camp(view, view.details(CAMP, PLACE, place))
+    let own = stated_camp(view, camps.of(place))
         .or_else(|| home_camp(written.by.writer.device).filter(|_| !is_imported && !is_put_back));
-    let doubtful = view.doubtful_details(CAMP, PLACE, place).map(|camp| text(&camp.value));
+    let doubtful = camps.doubtful_for(place).map(|camp| text(&camp.value));
     let camps = BTreeSet::from_iter(doubtful.chain(own).filter(|camp| !camp.is_empty()));
     Some(Vec::from_iter(camps).join(" / "))
 }
@@ -112,8 +114,9 @@ impl RecordView {
     /// Fills in `camp` for each value of the record's place, and of what camps write to each other.
     /// `home_camp` names the camp in which a device is enrolled.
     pub fn with_camps(mut self, home_camp: impl Fn(DeviceId) -> Option<String>) -> Self {
-        let places = self.fields.get(PLACE).into_iter().flatten();
-        let camps: Vec<_> = places.map(|place| camp_of(&self, place, &home_camp).filter(|_| !place.removed)).collect();
+        let (places, stated) = (self.fields.get(PLACE).into_iter().flatten(), self.details(CAMP, PLACE));
+        let camps: Vec<_> =
+            places.map(|place| camp_of(&self, &stated, place, &home_camp).filter(|_| !place.removed)).collect();
         for (place, camp) in self.fields.get_mut(PLACE).into_iter().flatten().zip(camps) {
             place.camp = camp.filter(|camp| !camp.is_empty());
         }

@@ -140,6 +140,25 @@ pub struct Search {
     /// The desk uses it. Neither the HTTP API nor a link carries it.
     #[serde(skip)]
     pub only_agreeing: bool,
+    /// A shelter lists these without reading their records, and so with no summaries. Neither the HTTP API nor a link
+    /// carries them.
+    #[serde(skip)]
+    pub known: KnownHits,
+}
+
+/// The hits that a caller has just been given by other searches, which had the same `departed`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct KnownHits(std::sync::Arc<BTreeMap<RecordId, BTreeMap<String, Vec<String>>>>);
+
+impl KnownHits {
+    pub fn add(&mut self, hit: &crate::Hit) {
+        let fields = std::sync::Arc::make_mut(&mut self.0).entry(hit.record).or_default();
+        fields.entry(hit.field.clone()).or_default().push(hit.name.clone());
+    }
+
+    pub fn has(&self, record: RecordId, field: &str, name: &str) -> bool {
+        self.0.get(&record).and_then(|it| it.get(field)).is_some_and(|names| names.iter().any(|it| it == name))
+    }
 }
 
 pub const MAX_RESULTS: u32 = 2000;

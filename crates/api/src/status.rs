@@ -123,6 +123,9 @@ pub struct Status {
     /// for the desk.
     #[serde(skip)]
     pub membership_revision: u64,
+    /// The part of that which is due to erasures.
+    #[serde(skip)]
+    pub erasure_revision: u64,
 }
 
 /// Why a device should be upgraded.

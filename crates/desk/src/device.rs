@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_api::{
-    ChangedRecords, Create, Doubt, Edit, EntryId, Follow, Found, Kind, Links, List, Listing, Locate, MAX_RESULTS,
-    MarkedEntry, Marks, Overview, Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session,
-    SortKey, Stage, Status, UpdateId, Window, Written,
+    ChangedRecords, Create, Doubt, Edit, EntryId, Follow, Found, Kind, KnownHits, Links, List, Listing, Locate,
+    MAX_RESULTS, MarkedEntry, Marks, Overview, Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search,
+    Session, SortKey, Stage, Status, UpdateId, Window, Written,
 };
 use floodline_fleet::Role;
 use floodline_names::{Agreement, LIKELY, Name, THRESHOLD};
@@ -305,9 +305,20 @@ impl Device {
 
     /// The hits whose names agree with this one at `least` so well, even if they have checked out.
     pub async fn agreeing(&self, name: &str, least: Agreement, extent: Extent, purpose: Purpose) -> Outcome<Found> {
+        self.agreeing_beyond(KnownHits::default(), (name, least), extent, purpose).await
+    }
+
+    /// The same, but a shelter gives no summaries for the hits that are `known`.
+    pub async fn agreeing_beyond(
+        &self,
+        known: KnownHits,
+        (name, least): (&str, Agreement),
+        extent: Extent,
+        purpose: Purpose,
+    ) -> Outcome<Found> {
         let min_score = if least == Agreement::OnePart { ONE_PART } else { LIKELY };
         let only_agreeing = purpose == Purpose::Screening;
-        let search = Search { name: name.into(), departed: true, min_score, only_agreeing, ..Search::default() };
+        let search = Search { name: name.into(), departed: true, min_score, only_agreeing, known, ..Search::default() };
         let mut found = match extent {
             Extent::First => self.search_for(Search { limit: FIRST_TRIES[0], ..search }).await?,
             Extent::Hundreds => self.search_for(Search { limit: FIRST_TRIES[1], ..search }).await?,
@@ -318,8 +329,9 @@ impl Device {
                 self.with_later_pages(Search { skip: first.next, ..search }, first, min_score).await?
             }
         };
-        let sought = Name::new(name);
-        found.hits.retain(|hit| sought.compare(&Name::new(&hit.name)) >= least);
+        let (sought, mut agrees) = (Name::new(name), BTreeMap::new());
+        let decide = |theirs: &String| sought.compare(&Name::new(theirs)) >= least;
+        found.hits.retain(|hit| *agrees.entry(hit.name.clone()).or_insert_with_key(decide));
         Ok(found)
     }
 

@@ -206,7 +206,7 @@ impl Entry {
         let marks = view.fields.range(own_marks.clone()..).take_while(|(field, _)| field.starts_with(&own_marks));
         let others = ["place"].into_iter().chain(guest.as_deref()).filter_map(|field| view.fields.get(field));
         let own_values = marks.map(|(_, values)| values).chain(others).flatten();
-        let mark = id.mark(WITHHELD);
+        let (mark, places) = (id.mark(WITHHELD), Place::all(view));
         let mut entry = Self {
             source,
             lacks_create: view.kind.is_none(),
@@ -214,8 +214,7 @@ impl Entry {
             names: Vec::new(),
             rival_names: 1,
             statuses: Vec::new(),
-            place: Place::of(view),
-            places: Place::all(view),
+            place: places.first().cloned().unwrap_or_default(),
             place_is_stale: false,
             place_is_apart: false,
             moved_on: Vec::new(),
@@ -242,7 +241,7 @@ impl Entry {
             label: id.to_string(),
             is_as_filed: false,
             about: view.about.filter(|_| guest.is_none()),
-            disputed: is_disputed(view, "place") || Place::all(view).len() > 1,
+            disputed: is_disputed(view, "place") || places.len() > 1,
             expired,
             has_revoked_expiry: has_revoked_expiry && !expired,
             expires,
@@ -258,7 +257,8 @@ impl Entry {
                 && guest.as_ref().is_none_or(|guest| !view.has_guest(guest)),
             has_every_verdict: view.kind.is_some()
                 && !view.pending.iter().any(|field| field.starts_with(&id.mark(SAME))),
-            imported: Imported::of(view).filter(|_| guest.is_none()),
+            imported: if guest.is_none() { Imported::of(view) } else { None },
+            places,
             id,
         };
         // What staff have found out since is not withdrawn with an entry that its source has only filed elsewhere.
@@ -405,8 +405,7 @@ impl Entry {
         let written_with_it = |field| written_by(view, field, by);
         let status = view.values("status").find(|status| view.stamp("status", status) == Some(Stamp { at, by }));
         let latest = Timing::of(view, status, Stamp { at, by });
-        let timing = |status| Some(Timing::of(view, Some(status), view.stamp("status", status)?));
-        self.timings = view.values("status").filter_map(timing).collect();
+        self.timings = Timing::all_in(view);
         if self.timings.is_empty() {
             self.timings.push(latest.clone());
         }
@@ -427,10 +426,11 @@ impl Entry {
         // what its writers saw, so beside its statuses there are only the clocks to go by.
         let clock_error =
             if latest.follows.iter().any(|label| label == EVERY_STATUS) { CLOCKS_AGREE_WITHIN_S } else { 0 };
+        let status_writers = std::collections::BTreeSet::from_iter(stamps("status").map(|status| status.by));
         let is_stale = |place: Stamp| match written_by(view, PLACE_FOLLOWS, place.by).next() {
             // An imported person's place is their home.
             _ if self.imported.is_some() && imports_of(view).contains(&place.by) => true,
-            _ if stamps("status").any(|status| status.by == place.by) => false,
+            _ if status_writers.contains(&place.by) => false,
             Some(followed) => self.labels().all(|label| followed.value[0] != *label),
             None if place.by.writer.device == by.writer.device => place.by.seq < by.seq,
             None if place.by == view.id => true,

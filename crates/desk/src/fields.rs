@@ -12,6 +12,12 @@ pub fn seen(view: &RecordView, wanted: impl Fn(&str) -> bool) -> Vec<UpdateId> {
     seen
 }
 
+/// As `seen`, for one field. It does not go through a roster's thousands of others.
+pub fn writers_in(view: &RecordView, field: &str) -> Vec<UpdateId> {
+    let writers = view.fields.get(field).into_iter().flatten().filter_map(|value| value.by);
+    Vec::from_iter(std::collections::BTreeSet::from_iter(writers))
+}
+
 /// The updates that gave a field this very value. Several may have, if their writers agreed without knowing it.
 pub fn writers_of(view: &RecordView, field: &str, value: &Value) -> Vec<UpdateId> {
     view.fields.get(field).into_iter().flatten().filter(|it| it.value == *value).filter_map(|it| it.by).collect()

@@ -62,7 +62,7 @@ impl<K: Clone> NameSet<K> {
     }
 
     fn add_form(&mut self, name: &str, key: K) {
-        let (position, spelt_alike) = (self.names.len(), self.squeezed.entry(fold(name).replace(' ', "")).or_default());
+        let (position, spelt_alike) = (self.names.len(), self.squeezed.entry(squeeze(&[name])).or_default());
         if let Some(&known) = spelt_alike.iter().find(|&&known| *self.names[known].0 == *name) {
             return self.names[known].1.push(key);
         }
@@ -104,8 +104,13 @@ impl<K: Clone> NameSet<K> {
         let mut found = self.unspaced_mentions(text, spare);
         let ways = [words(text, &JOINERS), words(text, &[])];
         let longest = MAX_WORDS.min((ways[0].len() + usize::from(has_a_sign_for_a_word(text))).saturating_sub(spare));
-        let runs = ways.iter().flat_map(|words| (1..=longest).flat_map(|length| words.windows(length)));
-        for run in BTreeSet::from_iter(runs) {
+        let ways = if ways[0] == ways[1] { &ways[..1] } else { &ways[..] };
+        let mut runs = Vec::from_iter(ways.iter().flat_map(|words| (1..=longest).flat_map(|it| words.windows(it))));
+        if ways.len() > 1 {
+            runs.sort_unstable();
+            runs.dedup();
+        }
+        for run in runs {
             let at = run[0].0..run[run.len() - 1].1;
             // Ids and digests have stray words between their digits, such as "ada".
             if run.len() == 1
@@ -125,21 +130,22 @@ impl<K: Clone> NameSet<K> {
 
     /// Most runs share no word with any name, and are never taken apart as names are.
     fn named_by(&mut self, run: &[&str]) -> BTreeSet<usize> {
-        let written = run.join(" ");
-        let squeezed = self.squeezed.get(&fold(&written).replace(' ', ""));
+        let squeezed = self.squeezed.get(&squeeze(run));
         let mut candidates = BTreeSet::from_iter(squeezed.into_iter().flatten().copied());
         if self.with_word.len() >= MAX_REMEMBERED {
             self.with_word.clear();
         }
         for &word in run {
-            if !self.with_word.contains_key(word) {
+            if let Some(known) = self.with_word.get(word) {
+                candidates.extend(known);
+            } else {
                 let agreeing = self.alike.of(word).into_iter().filter(|it| it.1 > Agreement::Different);
-                self.with_word.insert(word.into(), Vec::from_iter(agreeing.map(|it| *it.0)));
+                candidates.extend(&*self.with_word.entry(word.into()).or_insert(agreeing.map(|it| *it.0).collect()));
             }
-            candidates.extend(&self.with_word[word]);
         }
         if !candidates.is_empty() {
-            let (name, least) = (Name::new(&written), if run.len() == 1 { Agreement::Same } else { Agreement::Likely });
+            let (name, least) =
+                (Name::new(&run.join(" ")), if run.len() == 1 { Agreement::Same } else { Agreement::Likely });
             candidates.retain(|&position| name.compare(&Name::new(&self.names[position].0)) >= least);
         }
         candidates
@@ -164,6 +170,16 @@ impl<K: Clone> NameSet<K> {
         }
         found
     }
+}
+
+/// Some words folded, and without their spaces. Plain letters need only be put in lower case, which is much quicker.
+fn squeeze(words: &[&str]) -> String {
+    let mut joined = words.concat();
+    if !joined.bytes().all(|byte| byte.is_ascii_alphabetic()) {
+        return fold(&words.join(" ")).replace(' ', "");
+    }
+    joined.make_ascii_lowercase();
+    joined
 }
 
 fn is_in_a_word(letter: char) -> bool {
@@ -279,6 +295,17 @@ mod tests {
             names.add(name, ());
             texts.iter().for_each(|text| assert!(!names.mentions(text, 0).is_empty(), "{text}"));
             assert!(names.mentions("山田小学校 Wang farm", 0).is_empty(), "{name}");
+        }
+    }
+
+    #[test]
+    fn plain_words_are_squeezed_as_any_others_are() {
+        use rand::{Rng, SeedableRng};
+        let mut dice = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let letters = Vec::from_iter(('a'..='z').chain('A'..='Z').chain(['é', '-', 'И']));
+        for _ in 0..5000 {
+            let words = [3, 1, 6].map(|n| String::from_iter((0..n).map(|_| letters[dice.gen_range(0..letters.len())])));
+            assert_eq!(squeeze(&words.each_ref().map(String::as_str)), fold(&words.join(" ")).replace(' ', ""));
         }
     }
 

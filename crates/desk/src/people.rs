@@ -20,6 +20,8 @@ use crate::problem::{Outcome, Problem};
 pub const YEARS_OUT_FOR_A_STRANGER: u32 = 12;
 /// How many entries may be read by following links: so many in any case, and so many more for each that is added.
 const MAX_FOLLOWED: (usize, usize) = (5000, 100);
+/// A shelter has the memory for so many more, which is enough for one entry with all the links that a reply can list.
+const MORE_FOR_A_SHELTER: usize = MAX_LINKS_LISTED;
 
 /// Some entries, and all that they are linked to by any route, whichever record the link is written on.
 pub struct Graph {
@@ -115,7 +117,8 @@ impl Graph {
 
     /// As `add`, for entries that have not been read yet.
     pub async fn look_up(&mut self, device: &Device, mut next: BTreeSet<EntryId>) -> Outcome<()> {
-        let most = self.entries.len() + MAX_FOLLOWED.0 + MAX_FOLLOWED.1 * next.len();
+        let in_any_case = MAX_FOLLOWED.0 + if device.is_shelter() { MORE_FOR_A_SHELTER } else { 0 };
+        let most = self.entries.len() + in_any_case + MAX_FOLLOWED.1 * next.len();
         let device = &device.unscreened();
         loop {
             next.retain(|id| !self.neighbours.contains_key(id));
@@ -367,7 +370,7 @@ impl Graph {
     }
 
     /// With every copy of their rows. Each person is worked out once, however many entries they have.
-    fn whole_person(&self, id: &EntryId) -> Option<Arc<Person>> {
+    pub fn whole_person(&self, id: &EntryId) -> Option<Arc<Person>> {
         self.shown(id)?;
         let mut people = self.people.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(person) = people.get(id) {

@@ -3,7 +3,7 @@
 //! Every look-up goes through this file, which can note what it has found. The PFIF feed learns from that whose
 //! screening a later change can affect.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use crate::device::{Device, MarkLists};
@@ -11,6 +11,9 @@ use crate::entry::EntryId;
 use crate::marked_names::MarkedNames;
 use crate::mentions::{Mention, NameSet};
 use crate::tray::Request;
+
+/// So many bytes of texts that name nobody are remembered.
+const MAX_CLEAR_BYTES: usize = 256 << 10;
 
 /// One of the facts that a screen goes by, beside the records.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +46,9 @@ pub struct ProtectedNames {
     asked: (Vec<Request>, NameSet<String>),
     /// It rises with each change to the above.
     generation: u64,
+    /// Texts in which nothing was found, their total length, and the generation in which that was. An export looks
+    /// through each text more than once.
+    clear: (HashSet<String>, usize, u64),
     /// Nothing is noted until `take_consulted` is first called.
     consulted: Option<Consulted>,
 }
@@ -93,9 +99,20 @@ impl ProtectedNames {
 
     /// As `NameSet::mentions`.
     pub fn mentioned_in(&mut self, text: &str, spare: usize) -> Matches {
+        if self.clear.1 > MAX_CLEAR_BYTES || self.clear.2 != self.generation {
+            self.clear = (HashSet::new(), 0, self.generation);
+        }
+        if (self.marked.listed.is_empty() && self.asked.0.is_empty()) || self.clear.0.contains(text) {
+            return Matches { entries: Vec::new(), cards: Vec::new() };
+        }
         let mut entries = self.marked.names().mentions(text, spare);
         entries.extend(self.twins.1.mentions(text, spare));
         let cards = self.asked.1.mentions(text, spare);
+        // Asking for spare words can only find less.
+        if spare == 0 && entries.is_empty() && cards.is_empty() {
+            self.clear.0.insert(text.into());
+            self.clear.1 += text.len() + size_of::<String>();
+        }
         self.noting(Matches { entries, cards })
     }
 

@@ -1,8 +1,9 @@
 //! What the kiosk and the web tell of a name: only people whom `privacy` lets out, and only news that is safe to read alone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use floodline_api::{Coverage, Found, Place, Scope};
+use floodline_api::{Coverage, Found, KnownHits, Place, RecordId, Scope};
 use floodline_fleet::Role;
 use floodline_names::{Agreement, compare};
 
@@ -81,7 +82,7 @@ pub struct PublicResults {
 /// A withheld person is left out, exactly as if there were no news of them.
 pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<PublicResults> {
     let (mut screen, mut graph) = (Screen::open(device).await?, Graph::new(now));
-    let mut namesakes = BTreeMap::new();
+    let mut namesakes = KnownNamesakes::default();
     // Thousands can have a single word among others. They are read only if somebody who is shown has that word alone.
     let least = if worth_offering(name) == Agreement::OnePart { KIOSK_AGREEMENT } else { worth_offering(name) };
     let mut extents = Extent::IN_TURN.into_iter();
@@ -121,26 +122,42 @@ async fn first_public(
 ) -> Outcome<Vec<Person>> {
     let is_sought = |entry: &&Entry| entry.names.iter().any(|theirs| compare(name, theirs) >= KIOSK_AGREEMENT);
     let (mut departed, present): (Vec<_>, Vec<_>) =
-        found.entries.iter().filter(is_sought).partition(|it| it.left.is_some());
+        found.entries.iter().map(Arc::as_ref).filter(is_sought).partition(|it| it.left.is_some());
     // Whoever is still there comes first, and may be among those that have not been read.
     departed.retain(|_| found.is_all_read);
-    let (mut public, mut people) = (Vec::new(), Vec::new());
+    // One person can have thousands of these entries. A circle is screened once, and a person is listed once.
+    let (mut public, mut is_public) = (Vec::new(), BTreeMap::new());
+    let (mut listed, mut people) = (BTreeSet::new(), 0);
     for batch in present.chunks(KIOSK_BATCH).chain(departed.chunks(KIOSK_BATCH)) {
         // Somebody who has moved on is not listed again for each roster that they have left.
-        if batch[0].left.is_some() && !people.is_empty() {
+        if batch[0].left.is_some() && people > 0 {
             break;
         }
-        let ids: Vec<_> = batch.iter().map(|entry| entry.id.clone()).collect();
-        graph.add_new(device, batch.iter().copied()).await?;
-        let withheld = screen.withheld(device, graph, ids.clone()).await?;
-        let expired = may_have_expired(device, graph, &ids);
-        public.extend(ids.into_iter().filter(|id| !withheld.contains(id) && !expired.contains(id)));
-        people = graph.people(&public);
-        if people.len() > KIOSK_PEOPLE {
+        let unscreened = Vec::from_iter(batch.iter().copied().filter(|entry| !is_public.contains_key(&entry.id)));
+        if !unscreened.is_empty() {
+            let ids: Vec<_> = unscreened.iter().map(|entry| entry.id.clone()).collect();
+            graph.add_new(device, unscreened).await?;
+            let mut kept_back = screen.withheld(device, graph, ids.clone()).await?;
+            kept_back.extend(may_have_expired(device, graph, &ids));
+            for circle in graph.circles(&ids) {
+                let is_free = circle.iter().all(|id| !kept_back.contains(id));
+                for id in circle.into_iter().filter(|id| graph.known(id).is_some()) {
+                    *is_public.entry(id.clone()).or_insert(true) &= is_free;
+                }
+            }
+        }
+        for id in batch.iter().map(|entry| &entry.id).filter(|id| is_public.get(id) == Some(&true)) {
+            public.push(id.clone());
+            if let Some(person) = (!listed.contains(id)).then(|| graph.whole_person(id)).flatten() {
+                listed.extend(person.entries.iter().map(|entry| entry.id.clone()));
+                people += 1;
+            }
+        }
+        if people > KIOSK_PEOPLE {
             break;
         }
     }
-    Ok(people)
+    Ok(graph.people(&public))
 }
 
 /// More namesakes can only turn news into "ask at the desk". So they are read until they do, or else until all have been.
@@ -191,7 +208,7 @@ fn public_news(person: &Person, around: &Around) -> PublicNews {
 
 /// The entries under names like one name, the most alike first.
 struct Namesakes {
-    entries: Vec<Entry>,
+    entries: Vec<Arc<Entry>>,
     extent: Extent,
     /// No greater extent would give more.
     is_all_read: bool,
@@ -200,7 +217,14 @@ struct Namesakes {
     coverage: Coverage,
 }
 
-type KnownNamesakes = BTreeMap<(String, Agreement), Namesakes>;
+/// What one visitor's search has read so far. The people that it shows have like names, and so mostly the same namesakes.
+#[derive(Default)]
+struct KnownNamesakes {
+    by_name: BTreeMap<(String, Agreement), Namesakes>,
+    hits: KnownHits,
+    /// By the record, the field and the name of each of those hits.
+    entries: BTreeMap<(RecordId, String, String), Option<Arc<Entry>>>,
+}
 
 impl Namesakes {
     /// Those whose names agree at `least` so well. It searches only if more are wanted than are `known`.
@@ -213,27 +237,39 @@ impl Namesakes {
         now: i64,
     ) -> Outcome<&'a Self> {
         let key = (name.to_owned(), least);
-        if known.get(&key).is_none_or(|it| !it.is_all_read && it.extent < extent) {
-            let found = Self::of(device, device.agreeing(name, least, extent, purpose).await?, extent, now);
-            match known.get_mut(&key) {
+        if known.by_name.get(&key).is_none_or(|it| !it.is_all_read && it.extent < extent) {
+            let found = device.agreeing_beyond(known.hits.clone(), (name, least), extent, purpose).await?;
+            let found = Self::of(device, found, known, extent, now);
+            match known.by_name.get_mut(&key) {
                 // The hub did not answer in time.
                 Some(fewer) if fewer.coverage.scope != found.coverage.scope => {
                     (fewer.is_all_read, fewer.is_complete) = (true, false);
                 }
-                _ => _ = known.insert(key.clone(), found),
+                _ => _ = known.by_name.insert(key.clone(), found),
             }
         }
-        Ok(&known[&key])
+        Ok(&known.by_name[&key])
     }
 
-    fn of(device: &Device, found: Found, extent: Extent, now: i64) -> Self {
-        let has_leads = found.hits.iter().any(|hit| hit.summary.is_none());
+    fn of(device: &Device, found: Found, known: &mut KnownNamesakes, extent: Extent, now: i64) -> Self {
+        let (mut entries, mut has_leads) = (Vec::new(), false);
+        for hit in &found.hits {
+            let key = (hit.record, hit.field.clone(), hit.name.clone());
+            if hit.summary.is_some() {
+                known.hits.add(hit);
+                known.entries.insert(key.clone(), Entry::of_hit(hit, now).map(Arc::new));
+            }
+            match known.entries.get(&key) {
+                Some(entry) => entries.extend(entry.clone()),
+                None => has_leads = true,
+            }
+        }
         // A shelter covers less than all only after a repair, when it leaves earlier records out.
         let is_shelter = device.handle.claims().role == Role::Shelter;
         let is_covered =
             found.coverage.scope == Scope::AllArrived || (found.coverage.scope == Scope::Recent && !is_shelter);
         Self {
-            entries: found.hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).collect(),
+            entries,
             extent,
             is_all_read: !found.more || extent == Extent::All,
             is_complete: (!found.more || extent < Extent::All) && !has_leads && is_covered,
@@ -274,7 +310,7 @@ impl Around {
             let could_be_them = |other: &&Entry| {
                 traits.iter().any(|entry| entry.could_be(other.ages, &other.sex, YEARS_OUT_FOR_A_STRANGER))
             };
-            let alike = Vec::from_iter(found.entries.iter().filter(could_be_them));
+            let alike = Vec::from_iter(found.entries.iter().map(Arc::as_ref).filter(could_be_them));
             ids.extend(alike.iter().map(|entry| entry.id.clone()));
             graph.add_new(device, alike).await?;
             is_complete &= found.is_complete;

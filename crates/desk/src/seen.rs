@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 pub use floodline_api::CLOCKS_AGREE_WITHIN_S;
-use floodline_api::{RecordView, SEEN_AT, STATUS, ValueView};
+use floodline_api::{Details, RecordView, SEEN_AT, STATUS, ValueView};
 use jiff::civil::{Date, DateTime};
 use jiff::tz::{Offset, TimeZone};
 use jiff::{Timestamp, ZonedDateTime};
@@ -72,6 +72,11 @@ impl Seen {
     /// status says nothing of it. One that cannot be read, is after its own writing, or was written apart from the
     /// status may stand for any time before.
     pub fn of(view: &RecordView, status: &ValueView) -> Option<Self> {
+        Self::among(view, &view.details(SEEN_AT, STATUS), status)
+    }
+
+    /// The same, given the record's dates.
+    pub(crate) fn among<'a>(view: &RecordView, dates: &Details<'a>, status: &'a ValueView) -> Option<Self> {
         let read = |value: &ValueView| {
             let given = view.stamp(SEEN_AT, value)?;
             let text = Some(text(&value.value)).filter(|text| !text.trim().is_empty())?;
@@ -82,8 +87,8 @@ impl Seen {
                 None => Self::between(i64::MIN, written),
             })
         };
-        let doubtful = view.doubtful_details(SEEN_AT, STATUS, status).map(|_| Self::between(i64::MIN, status.at));
-        view.details(SEEN_AT, STATUS, status).filter_map(read).chain(doubtful).reduce(|a, b| Self {
+        let doubtful = dates.doubtful_for(status).map(|_| Self::between(i64::MIN, status.at));
+        dates.of(status).filter_map(read).chain(doubtful).reduce(|a, b| Self {
             from: a.from.min(b.from),
             until: a.until.max(b.until),
             ..a

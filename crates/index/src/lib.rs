@@ -523,11 +523,12 @@ impl Index {
                 if !judged.insert((record, field.clone(), name.clone())) {
                     continue;
                 }
+                let is_known = self.is_complete() && search.known.has(record, &field, &name);
+                let read = || self.copies(disk, log, record, &fields[&record]);
                 let (copy, abridged) =
-                    copies.entry(record).or_insert_with(|| self.copies(disk, log, record, &fields[&record]))[&field]
-                        .clone();
-                let is_current =
-                    copy.as_ref().map_or(!is_superseded, |copy| is_listed(copy, &field, &name, search.departed));
+                    if is_known { (None, false) } else { copies.entry(record).or_insert_with(read)[&field].clone() };
+                let is_current = is_known
+                    || copy.as_ref().map_or(!is_superseded, |copy| is_listed(copy, &field, &name, search.departed));
                 if !is_current || !listed.insert((record, field.clone())) || judged.len() <= search.skip as usize {
                     continue;
                 }

@@ -78,6 +78,8 @@ pub struct Membership {
     pub erasures: erasures::Erasures,
     /// How many rulings, camps' names and doubts about clocks it has been given.
     pub revision: u64,
+    /// How many of those were steps of erasures.
+    pub erasure_revision: u64,
     /// The shelters that are not lost.
     shelters: Vec<DeviceId>,
     /// The sites that still have a shelter.
@@ -110,6 +112,7 @@ impl Membership {
             verdicts: Verdicts::default(),
             erasures: erasures::Erasures::default(),
             revision: 0,
+            erasure_revision: 0,
             shelters: Vec::new(),
             shelter_sites: BTreeSet::new(),
             centres: BTreeMap::new(),

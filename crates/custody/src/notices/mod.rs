@@ -482,6 +482,7 @@ impl GossipState {
                 if let Topic::Erasure(id, step) = topic {
                     membership.erasures.add(id, step, author, *dossier);
                     membership.revision += 1;
+                    membership.erasure_revision += 1;
                 }
                 false
             }

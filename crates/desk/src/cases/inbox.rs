@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::notices::{Notice, concerns};
-use super::{Case, status};
+use super::{Case, next_step, status};
 use crate::device::Device;
 use crate::fields::says_where;
 use crate::people::Graph;
@@ -81,8 +81,7 @@ impl Inbox {
     pub async fn review(&self, device: &Device, graph: &mut Graph, entries: BTreeSet<EntryId>) -> Outcome<Vec<Notice>> {
         graph.look_up(device, entries.clone()).await?;
         let (people, mut notices) = (graph.people(&entries), Vec::new());
-        for person in &people {
-            let case = Case::read(device, person).await?;
+        for (person, case) in people.iter().zip(Case::read_all(device, &people).await?) {
             let written = case.messages(device.camp()).into_iter().chain(case.verdicts(graph));
             notices.extend(written.filter(|notice| notice.is_unread_at(&device.reader())));
             notices.extend(case.changed_status(person, &device.reader()));
@@ -282,7 +281,7 @@ impl Collector {
             self.unread.remove(&record);
         }
         while !self.changed.is_empty() {
-            let batch = BTreeSet::from_iter(self.changed.iter().take(ENTRIES_A_STEP).cloned());
+            let batch = next_step(&self.changed, ENTRIES_A_STEP);
             let mut graph = Graph::new(device.now());
             self.inbox.review(device, &mut graph, batch.clone()).await?;
             // The rest of their people's entries have been reviewed with them.

@@ -8,6 +8,9 @@ mod inbox;
 pub mod notices;
 pub mod status;
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
 use floodline_api::{EntryId, RecordView, ValueView};
 
 pub use self::inbox::{Inbox, collect};
@@ -17,13 +20,27 @@ use crate::news::Person;
 use crate::problem::Outcome;
 
 /// Each of a person's entries, with its record.
-pub struct Case(pub Vec<(Entry, RecordView)>);
+pub struct Case(pub Vec<(Entry, Arc<RecordView>)>);
 
 impl Case {
     pub async fn read(device: &Device, person: &Person) -> Outcome<Self> {
-        let views = device.read_all(&Vec::from_iter(person.entries.iter().map(|entry| entry.id.record))).await?;
-        Ok(Self(person.entries.iter().zip(views).filter_map(|(entry, view)| Some((entry.clone(), view?))).collect()))
+        Ok(Self::read_all(device, std::slice::from_ref(person)).await?.remove(0))
     }
+
+    /// One for each person. A roster is read once for all its guests.
+    pub async fn read_all(device: &Device, people: &[Person]) -> Outcome<Vec<Self>> {
+        let records = BTreeSet::from_iter(people.iter().flat_map(|it| &it.entries).map(|entry| entry.id.record));
+        let views = device.read_all(&Vec::from_iter(records)).await?.into_iter().flatten();
+        let views = BTreeMap::from_iter(views.map(|view| (view.id, Arc::new(view))));
+        let with_view = |entry: &Entry| Some((entry.clone(), views.get(&entry.id.record)?.clone()));
+        Ok(people.iter().map(|person| Self(person.entries.iter().filter_map(with_view).collect())).collect())
+    }
+}
+
+/// The first `most` of these entries, and the rest of the last one's record, so that a roster is read in only one step.
+pub fn next_step(changed: &BTreeSet<EntryId>, most: usize) -> BTreeSet<EntryId> {
+    let last = changed.iter().take(most).map(|entry| entry.record).max();
+    changed.iter().take_while(|entry| Some(entry.record) <= last).cloned().collect()
 }
 
 /// Whether a field of a report or a sighting is one of these.

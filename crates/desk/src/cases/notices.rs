@@ -3,6 +3,7 @@
 //! Recipients are worked out on reading, so a camp that joins a case later is told too. Each camp has its own receipt.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use floodline_api::{DeviceId, Edit, EntryId, RecordView, SAME, Stamp, UpdateId, ValueView, is_explicit_false};
 pub use floodline_api::{MESSAGE, READ};
@@ -74,7 +75,7 @@ pub fn concerns(entry: &EntryId, field: &str) -> bool {
 impl Case {
     /// Every camp that has an entry or a message in the case, once. `None` stands for every camp.
     fn camps(&self) -> Vec<Option<String>> {
-        let of_entry = |(entry, view): &(Entry, RecordView)| {
+        let of_entry = |(entry, view): &(Entry, Arc<RecordView>)| {
             let senders = marks(view, &entry.id, MESSAGE).into_iter().filter_map(|(_, message)| message.camp.clone());
             Vec::from_iter(camps_of(entry, view).into_iter().chain(senders.map(Some)))
         };
@@ -192,7 +193,7 @@ mod tests {
         let message = json!({ "value": ["Insulin"], "by": "1-0000000a-2", "stands_for": "2-0000000b-1", "at": 0 });
         let home_camp = |device: DeviceId| Some(if device.0 == 1 { "South" } else { "North" }.into());
         let view = RecordView { camp: Some("South".into()), ..sighting(json!({ "message/1": [message] })) };
-        let case = Case(vec![(Entry::new(view.id.into(), &view, 0).unwrap(), view.with_camps(home_camp))]);
+        let case = Case(vec![(Entry::new(view.id.into(), &view, 0).unwrap(), view.with_camps(home_camp).into())]);
         assert!(case.messages("South")[0].is_unread_at(&Reader { camp: "South", device: DeviceId(1) }));
     }
 }

@@ -3,6 +3,8 @@
 //! The camp is told whenever the person's status differs from the last that it knew: that of its own latest entry, or the
 //! last that its staff marked as read. A camp that has a report of the person is told on the family's card instead.
 
+use std::sync::Arc;
+
 use floodline_api::{Edit, EntryId, READ, RecordView};
 
 use super::notices::{Content, Notice, Reader, Signature, camps_of, is_same_camp};
@@ -40,7 +42,7 @@ pub fn marking_as_read(entry: &EntryId, status: &str, key: &str) -> Edit {
 
 impl Case {
     pub fn changed_status(&self, person: &Person, reader: &Reader) -> Option<Notice> {
-        let is_ours = |(entry, view): &&(Entry, RecordView)| {
+        let is_ours = |(entry, view): &&(Entry, Arc<RecordView>)| {
             camps_of(entry, view).iter().flatten().any(|camp| is_same_camp(camp, reader.camp))
         };
         let ours = || self.0.iter().filter(is_ours);
@@ -48,7 +50,7 @@ impl Case {
             return None;
         }
         let (own, _) = ours().min_by_key(|(entry, _)| &entry.id)?;
-        let was_written_here = |(_, view): &&(Entry, RecordView)| {
+        let was_written_here = |(_, view): &&(Entry, Arc<RecordView>)| {
             let writers = view.values("status").filter_map(|it| it.by).map(|by| by.writer.device);
             !is_changed_elsewhere(view) || { writers }.all(|device| device == reader.device)
         };

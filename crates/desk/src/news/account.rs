@@ -3,7 +3,11 @@
 //! Fields merge one by one. So an edit writes again the parts of the account that it leaves alone, each with the stamp
 //! of its first writing. Two edits that were made apart then meet in a dispute, and never in a mixture of the two.
 
-use floodline_api::{ACCOUNT, CAMP, Edit, KEPT, PLACE, RecordView, SEEN_AT, STATUS, Stamp, UpdateId, ValueView};
+use std::collections::BTreeSet;
+
+use floodline_api::{
+    ACCOUNT, CAMP, Details, Edit, KEPT, PLACE, RecordView, SEEN_AT, STATUS, Stamp, UpdateId, ValueView,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -53,7 +57,7 @@ impl Part {
     fn of(view: &RecordView, field: &str, value: &ValueView) -> Option<Self> {
         let detail = match field {
             STATUS => date_of(view, value),
-            _ => view.details(CAMP, PLACE, value).next().map(|_| value.camp.clone().unwrap_or_default()),
+            _ => view.details(CAMP, PLACE).of(value).next().map(|_| value.camp.clone().unwrap_or_default()),
         };
         let first = view.stamp(field, value).filter(|_| !value.removed)?;
         Some(Self { value: value.value.clone(), detail, first })
@@ -100,14 +104,19 @@ impl Account {
 
 /// The date of one status, as it was written. Several are joined, which leaves the order open.
 pub fn date_of(view: &RecordView, status: &ValueView) -> Option<String> {
-    let dates = distinct(view.details(SEEN_AT, STATUS, status).map(|date| text(&date.value)));
+    date_among(&view.details(SEEN_AT, STATUS), status)
+}
+
+fn date_among<'a>(dates: &Details<'a>, status: &'a ValueView) -> Option<String> {
+    let dates = distinct(dates.of(status).map(|date| text(&date.value)));
     (!dates.is_empty()).then(|| dates.join(OR))
 }
 
 /// Whether the record's accounts differ in their statuses, or in the dates of those.
 pub fn has_rival_statuses(view: &RecordView) -> bool {
-    let dates = Vec::from_iter(view.values(STATUS).map(|status| date_of(view, status)));
-    is_disputed(view, STATUS) || dates.iter().any(|date| *date != dates[0])
+    let all = view.details(SEEN_AT, STATUS);
+    let mut dates = view.values(STATUS).map(|status| date_among(&all, status));
+    is_disputed(view, STATUS) || dates.next().is_some_and(|first| dates.any(|date| date != first))
 }
 
 /// Whether clients that write one field at a time wrote these two without knowing of each other. A desk writes its
@@ -123,15 +132,20 @@ fn is_apart(view: &RecordView, status: &ValueView, place: &ValueView) -> bool {
         places.any(|place| statuses().any(|status| !view.are_written_apart((STATUS, status), (PLACE, place))))
     };
     view.are_written_apart((STATUS, status), (PLACE, place))
+        && !is_a_desks(view, status)
         && !is_given_together()
-        && view.values(FOLLOWS).chain(view.values(KEPT_STATUS)).all(|note| note.by != status.by)
         && !view.values(PLACE_FOLLOWS).any(follows_it)
         && !is_as_imported(view, PLACE)
 }
 
+fn is_a_desks(view: &RecordView, status: &ValueView) -> bool {
+    view.values(FOLLOWS).chain(view.values(KEPT_STATUS)).any(|note| note.by == status.by)
+}
+
 /// Whether the record has a status and a place that nobody has given together.
 pub fn has_a_place_apart(view: &RecordView) -> bool {
-    view.values(STATUS).any(|status| view.values(PLACE).any(|place| is_apart(view, status, place)))
+    let mut statuses = view.values(STATUS).filter(|status| !is_a_desks(view, status));
+    statuses.any(|status| view.written_apart_from((STATUS, status), PLACE).any(|place| is_apart(view, status, place)))
 }
 
 /// Removes any earlier date or camp that the edit's status or place would otherwise be left with.
@@ -276,7 +290,8 @@ impl<'a> Side<'a> {
         let place_of =
             |status| values(PLACE).iter().find(|it| view.are_written_together((STATUS, status), (PLACE, it)));
         let mut sides = Vec::from_iter(values(STATUS).iter().map(|it| Self { status: Some(it), place: place_of(it) }));
-        let is_alone = |place: &&ValueView| sides.iter().all(|side| side.place != Some(place));
+        let is_alone =
+            |place: &&ValueView| sides.iter().all(|side| !side.place.is_some_and(|its| std::ptr::eq(its, *place)));
         let alone = Vec::from_iter(values(PLACE).iter().filter(is_alone));
         if is_disputed(view, PLACE) {
             sides.retain(|side| has_rival_statuses || side.place.is_some());
@@ -289,19 +304,12 @@ impl<'a> Side<'a> {
             // A place that none of them wrote is one that they all left as it was.
             sides.iter_mut().for_each(|side| side.place = side.place.or(alone.first().copied()));
         }
-        let mut different = Vec::<Self>::new();
-        for side in sides {
-            different.extend(different.iter().all(|other| !other.says_the_same(&side, view)).then_some(side));
-        }
-        different
-    }
-
-    fn says_the_same(&self, other: &Self, view: &RecordView) -> bool {
-        let said = |side: &Self| {
-            let status = side.status.map(|status| (&status.value, date_of(view, status)));
-            (status, side.place.map(|place| (&place.value, &place.camp)))
-        };
-        said(self) == said(other)
+        let (dates, mut said) = (view.details(SEEN_AT, STATUS), BTreeSet::new());
+        sides.retain(|side| {
+            let status = side.status.map(|status| (status.value.to_string(), date_among(&dates, status)));
+            said.insert((status, side.place.map(|place| (place.value.to_string(), &place.camp))))
+        });
+        sides
     }
 
     /// Whether the record's status is news that came with a rival place. A side with no status then contradicts it.

@@ -1,6 +1,6 @@
 //! What a record tells of when one of its statuses was true.
 
-use floodline_api::{EntryId, RecordView, STATUS, Stamp, UpdateId, ValueView};
+use floodline_api::{EntryId, RecordView, SEEN_AT, STATUS, Stamp, UpdateId, ValueView};
 
 use crate::entry::{EVERY_STATUS, FOLLOWS, SOURCE_DATE, TOLD_BY, instant, written_by};
 use crate::exchange::IMPORTED;
@@ -57,15 +57,25 @@ impl Timing {
     }
 
     /// `status` is missing for a record that has none. The stamp is then that of its create.
-    pub fn of(view: &RecordView, status: Option<&ValueView>, Stamp { at, by }: Stamp) -> Self {
+    pub fn of(view: &RecordView, status: Option<&ValueView>, stamp: Stamp) -> Self {
+        Self::seen_at(view, status, stamp, status.and_then(|status| Seen::of(view, status)))
+    }
+
+    /// One for each of a record's statuses.
+    pub fn all_in(view: &RecordView) -> Vec<Self> {
+        let dates = view.details(SEEN_AT, STATUS);
+        let timing = |it| Some(Self::seen_at(view, Some(it), view.stamp(STATUS, it)?, Seen::among(view, &dates, it)));
+        view.values(STATUS).filter_map(timing).collect()
+    }
+
+    fn seen_at(view: &RecordView, status: Option<&ValueView>, Stamp { at, by }: Stamp, seen: Option<Seen>) -> Self {
         let date = written_by(view, SOURCE_DATE, by).find_map(|date| instant(&text(&date.value)));
         let (written, clock) = date.map_or((at, Clock::Writer(by)), |date| (date, Clock::Foreign));
-        let is_its_own = |list: &&ValueView| match status {
-            Some(status) => view.are_written_together((STATUS, status), (FOLLOWS, list)),
-            None => view.stamp(FOLLOWS, list).is_some_and(|stamp| stamp.by == by),
+        let lists: Vec<_> = match status {
+            Some(status) => view.written_with((STATUS, status), FOLLOWS).collect(),
+            None => written_by(view, FOLLOWS, by).collect(),
         };
-        let lists = view.values(FOLLOWS).filter(is_its_own).filter_map(|list| list.value.as_array());
-        let seen = status.and_then(|status| Seen::of(view, status));
+        let lists = lists.into_iter().filter_map(|list| list.value.as_array());
         Self {
             seen,
             doubt_s: if clock == Clock::Foreign { 0 } else { view.clock_doubt_s(by) },

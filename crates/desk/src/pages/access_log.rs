@@ -14,6 +14,7 @@ use super::staff::tab;
 use crate::address::address;
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, rfc_3339};
+use crate::exchange::Twins;
 use crate::problem::Outcome;
 use crate::seen::local;
 use crate::visit::Visitor;
@@ -41,10 +42,12 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let (device, from) = (&visit.device, u128::from_str_radix(visit.query().get("from"), 16).unwrap_or(0));
     let (events, next) = read(device, from, ROWS).await?;
     // The log has no names. They are read now, and a device gives none for somebody who has been erased.
-    let mut names = BTreeMap::new();
-    for id in events.iter().flatten().filter_map(entry_of) {
-        let name = Entry::read(device, &id, device.now()).await.ok().flatten().map(|entry| entry.title());
-        names.insert(id, name);
+    let mut names = BTreeMap::from_iter(events.iter().flatten().filter_map(entry_of).map(|id| (id, None)));
+    for of_one_record in Vec::from_iter(names.iter_mut()).chunk_by_mut(|one, other| one.0.record == other.0.record) {
+        let Ok(Some(view)) = Twins::read(device, of_one_record[0].0.record).await else { continue };
+        for (id, name) in of_one_record {
+            **name = Entry::new(id.clone(), &view, device.now()).map(|entry| entry.title());
+        }
     }
     let may_have_lost_some = device.rows(|rows| Ok(rows.0.may_have_lost_some())).await?;
     let body = html! {

@@ -1,6 +1,7 @@
 //! A person's messages and history, and the page of what other camps have written to this one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use axum::response::Redirect;
 use axum::{Extension, Form};
@@ -67,7 +68,7 @@ pub async fn messages(case: &Case, device: &Device, now: i64) -> Outcome<Markup>
 impl Case {
     /// The latest first, by the writers' clocks.
     pub fn history(&self, now: i64) -> Markup {
-        let of_entry = |(entry, view): &(Entry, RecordView)| {
+        let of_entry = |(entry, view): &(Entry, Arc<RecordView>)| {
             let source = entry.source;
             history::events(view, &entry.id).into_iter().map(move |event| (source, event))
         };
@@ -147,7 +148,7 @@ pub async fn send(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
     let person = Graph::around(device, vec![entry.clone()], device.now()).await?.person(&id);
     let case = Case::read(device, &person.ok_or_else(Problem::not_here)?).await?;
     let mut camps = BTreeSet::from([Some(device.camp().to_lowercase())]);
-    let mut tells_another_camp = |(entry, view): &(Entry, RecordView)| {
+    let mut tells_another_camp = |(entry, view): &(Entry, Arc<RecordView>)| {
         let before = camps.len();
         camps.extend(camps_of(entry, view).iter().map(|camp| camp.as_deref().map(str::to_lowercase)));
         camps.len() > before

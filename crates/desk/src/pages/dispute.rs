@@ -45,7 +45,8 @@ pub fn show_all<'a>(id: &EntryId, view: &RecordView, fields: impl Iterator<Item 
             section.card.dispute {
                 (heading(if has_rival_statuses(view) { STATUS } else { PLACE }))
                 p { (say!("record.dispute_why")) }
-                div.sides { @for side in &accounts { (account(id, view, side, now)) } }
+                @let rivalry = Rivalry::of(view);
+                div.sides { @for side in &accounts { (account(id, view, side, &rivalry, now)) } }
             }
         }
         @for field in fields.filter(is_alone) { (sides(id, field, &view.fields[field], &[], now)) }
@@ -71,21 +72,38 @@ fn naming(side: &Side) -> Vec<(&'static str, String)> {
     named.flat_map(|((field, value), [name, keep])| [(name, field.into()), (keep, by(value))]).collect()
 }
 
-fn account(id: &EntryId, view: &RecordView, side: &Side, now: i64) -> Markup {
+/// What is the same for all of a record's accounts.
+struct Rivalry {
+    seen: String,
+    is_of_statuses: bool,
+    would_drop_the_status: bool,
+}
+
+impl Rivalry {
+    fn of(view: &RecordView) -> Self {
+        let would_drop_the_status =
+            Side::has_a_status_from_a_rival(view) || (has_a_place_apart(view) && !is_disputed(view, PLACE));
+        Self {
+            seen: account_writers(view).to_string(),
+            is_of_statuses: has_rival_statuses(view),
+            would_drop_the_status,
+        }
+    }
+}
+
+fn account(id: &EntryId, view: &RecordView, side: &Side, rivalry: &Rivalry, now: i64) -> Markup {
     let status = side.status;
-    let would_drop_the_status =
-        Side::has_a_status_from_a_rival(view) || (has_a_place_apart(view) && !is_disputed(view, PLACE));
     let date = status
         .and_then(|status| date_of(view, status))
         .map(|date| Seen::parse(&date).map(Seen::day_and_time).map_or(date, |(day, time)| format!("{day} {time}")));
     let contents = html! {
         @for (name, value) in naming(side) { (hidden(name, &value)) }
-        (hidden("seen", &account_writers(view).to_string()))
+        (hidden("seen", &rivalry.seen))
         div.value {
             @if let Some(status) = status {
                 div { @if status.removed { (say!("record.removed")) } @else { (field_value(STATUS, &status.value)) } }
             }
-            @if status.is_none() && would_drop_the_status {
+            @if status.is_none() && rivalry.would_drop_the_status {
                 div { (say!("record.no_status")) }
             }
             @if let Some(date) = date { div { (say!("person.sighted_on", date = date.trim())) } }
@@ -94,7 +112,7 @@ fn account(id: &EntryId, view: &RecordView, side: &Side, now: i64) -> Markup {
             }
         }
         @if side.is_joined(view) { p.aside { (say!("record.both_right")) } }
-        @else if let Some(value) = side.status.filter(|_| has_rival_statuses(view)).or(side.place).or(status) { (signature(value, now)) }
+        @else if let Some(value) = side.status.filter(|_| rivalry.is_of_statuses).or(side.place).or(status) { (signature(value, now)) }
         button { (say!("record.keep")) }
     };
     form::action(&(address(id) + "/resolve"), contents)

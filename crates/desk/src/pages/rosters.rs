@@ -23,7 +23,7 @@ use crate::address::{Path, address};
 use crate::device::Device;
 use crate::entry::{Entry, EntryId};
 use crate::exchange::Twins;
-use crate::fields::{distinct, is_disputed, seen, setting, text};
+use crate::fields::{distinct, is_disputed, setting, text, writers_in};
 use crate::news::Fate;
 use crate::people::{Graph, keep_check_in};
 use crate::privacy::{Caution, Screen, cautions};
@@ -392,7 +392,7 @@ fn table(
                         td { bdi { (parts::either(beds.to_vec())) } }
                         @if with_actions {
                             td.screen-only.end { (form::action(&(address(&guest.id) + "/check-out"), html! {
-                                (hidden("seen", &seen_text(&seen(roster, |field| field == name))))
+                                (hidden("seen", &seen_text(&writers_in(roster, &name))))
                                 (hidden("name", &guest.name))
                                 button aria-label=(say!("rosters.check_out_who", name = guest.name))
                                     data-confirm=(say!("rosters.check_out_sure", name = guest.name)) { (say!("rosters.check_out")) }

@@ -1,6 +1,6 @@
 //! Families who are waiting, and the matches that have come for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 
 use axum::response::{Redirect, Response};
 use axum::{Extension, Form};
@@ -51,10 +51,11 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     });
     let mut graph = Graph::new(now);
     let cautions = cautions(&visit.device, &mut graph, matches.collect()).await?;
-    let mut shown = Vec::new();
+    // Many families' matches can be on one roster.
+    let (mut shown, mut views) = (Vec::new(), BTreeMap::new());
     for family in &families {
         shown.push(if family.card.is_listed_as_open() {
-            open_card(&visit, family, &graph, &cautions, now).await?
+            open_card(&visit, family, &graph, &cautions, &mut views, now).await?
         } else {
             ended_card(family, &graph, &cautions, visit.device.camp(), now)
         });
@@ -218,6 +219,7 @@ async fn open_card(
     family: &Family,
     graph: &Graph,
     cautions: &BTreeMap<EntryId, Caution>,
+    views: &mut BTreeMap<RecordId, Option<RecordView>>,
     now: i64,
 ) -> Outcome<Markup> {
     let Family { watch, card, report, .. } = family;
@@ -244,8 +246,11 @@ async fn open_card(
         listed.iter().any(|it| it.entry == *news && (it.verdict == Some(true) || found.verdict.is_none()))
     };
     for found in &listed {
-        let view = visit.device.read(found.entry.record).await?;
-        let shown = view.zip(graph.shown(&found.entry)).map(|(view, entry)| ShownMatch {
+        let view = match views.entry(found.entry.record) {
+            btree_map::Entry::Occupied(known) => known.into_mut(),
+            btree_map::Entry::Vacant(unread) => unread.insert(visit.device.read(found.entry.record).await?),
+        };
+        let shown = view.as_ref().zip(graph.shown(&found.entry)).map(|(view, entry)| ShownMatch {
             view,
             entry,
             other_news: parts::other_news(entry, graph, |id| is_told_elsewhere(found, id), now),
@@ -290,7 +295,7 @@ async fn open_card(
 
 /// A match that is on this device, and may be shown.
 struct ShownMatch<'a> {
-    view: RecordView,
+    view: &'a RecordView,
     entry: &'a Entry,
     /// Its person's latest news, unless the card has that elsewhere.
     other_news: Markup,

@@ -238,7 +238,8 @@ impl Counter {
         }
         self.sweep_some(device).await?;
         self.changed.extend(self.reports.take_due(device.now()));
-        let mut changed = Vec::from_iter(std::iter::from_fn(|| self.changed.pop_first()).take(CHANGES_A_STEP));
+        let mut changed = Vec::from_iter(crate::cases::next_step(&self.changed, CHANGES_A_STEP));
+        changed.iter().for_each(|entry| _ = self.changed.remove(entry));
         // A roster's place is that of all its guests.
         for roster in changed.iter().filter(|it| it.guest.is_none() && self.holdings.is_roster(it.record)) {
             let Some(view) = device.read(roster.record).await? else { continue };

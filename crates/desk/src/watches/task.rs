@@ -369,9 +369,12 @@ fn wake_searches(
         others.extend(own);
     }
     for entry in others.iter().filter(|entry| entry.guest.is_none()) {
+        let read = (entry.record, urgency);
         match urgency {
-            Urgency::HasNews => unread.push_front((entry.record, urgency)),
-            _ => unread.push_back((entry.record, urgency)),
+            // One reading serves a run of edits to a record.
+            Urgency::HasNews if unread.front() == Some(&read) => {}
+            Urgency::HasNews => unread.push_front(read),
+            _ => unread.push_back(read),
         }
     }
     (people.pop(), urgency)
@@ -402,6 +405,7 @@ mod tests {
         assert!(schedule.is_idle() && unmatched.is_empty() && unread.is_empty());
 
         let answered = change("1-00000001-8", Target::Edit(filed.record()), json!({"status": "alive"}));
+        wake_searches(&answered, &mut schedule, &mut unmatched, &mut unread);
         wake_searches(&answered, &mut schedule, &mut unmatched, &mut unread);
         assert_eq!(unread, [(filed.record(), Urgency::HasNews)]);
         // This is what reading that report does.

@@ -235,6 +235,8 @@ fn a_request_builds_only_who_has_changed_and_the_namesakes_of_a_mark_that_has() 
     assert_eq!([built(), built()], [34, 0], "a name that has never been marked could be in anybody's text");
     desk.edit(marked, json!({ "set": { "withheld": false } }));
     assert_eq!([built(), built()], [2, 0]);
+    crate::erasing_one::erase(&desk, other);
+    assert_eq!([built(), built()], [2, 0]);
 }
 
 fn pass_on(desk: &Laptop, partner: &Laptop) {

@@ -104,3 +104,29 @@ fn known_bug_a_search_costs_no_more_for_a_wide_roster() {
     }
     assert!(quickest[1] < quickest[0].mul_f32(1.5), "the wide roster is slower to search: {quickest:?}");
 }
+
+/// Each write reads the whole roster, so one for each row would take time in the square of their number.
+#[test]
+fn the_changes_to_many_guests_share_writes_and_come_out_as_they_do_one_by_one() {
+    let row = |nth: usize, rest: &str| format!("Gym,g{nth},Guest {} Ruiz,40,{rest}\n", "a".repeat(nth + 1));
+    let steps: [&dyn Fn(usize) -> String; 3] = [
+        &|nth| row(nth, ["B1,", "B1,dead"][usize::from(nth % 5 == 0)]),
+        &|nth| row(nth, ["B2,", "B1,dead"][usize::from(nth % 5 == 0)]),
+        &|nth| row(nth, ["B2,left", "B2,dead"][usize::from(nth % 2 == 0)]),
+    ];
+    let [(together, updates), (singly, _)] = [20, 1].map(|rows_a_file| {
+        let (laptop, mut states) = (Laptop::start(), Vec::new());
+        for step in steps {
+            for rows in Vec::from_iter((0..20).map(step)).chunks(rows_a_file) {
+                give(&laptop, "rosters?replace=true", format!("place,id,name,age,bed,status\n{}", rows.concat()));
+            }
+            states.push((exported(&laptop, "rosters", "Gym", &["name", "bed", "notes"]), laptop.fates()));
+        }
+        let roster = records(&laptop, "roster")[0].0;
+        let read = laptop.client().ask(&floodline_api::Request::Read(roster)).unwrap().result;
+        let Ok(floodline_api::Reply::Reading(reading)) = read else { panic!("{read:?}") };
+        (states, reading.view().unwrap().version.updates)
+    });
+    assert_eq!(together, singly);
+    assert!(together[2].1 != together[0].1 && updates < 25, "{updates} writes gave {together:?}");
+}

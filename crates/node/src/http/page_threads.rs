@@ -24,3 +24,28 @@ async fn hand_over(State(threads): State<runtime::Handle>, request: Request, nex
         _ => StatusCode::SERVICE_UNAVAILABLE.into_response(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, Barrier};
+
+    use hyper::service::Service;
+    use hyper_util::service::TowerToHyperService;
+
+    use super::*;
+
+    #[test]
+    fn the_sockets_thread_goes_on_while_a_page_holds_its_own() {
+        let pages = runtime::Builder::new_multi_thread().worker_threads(1).build().unwrap();
+        let (barrier, sockets) = (Arc::new(Barrier::new(2)), runtime::Builder::new_current_thread().build().unwrap());
+        let held = barrier.clone();
+        let page = move || async move { _ = held.wait() };
+        let router = on_own_threads(pages.handle(), || Router::new().route("/", axum::routing::get(page)));
+        sockets.block_on(async {
+            let answer = tokio::spawn(TowerToHyperService::new(router).call(Request::<axum::body::Body>::default()));
+            tokio::task::yield_now().await;
+            barrier.wait();
+            assert_eq!(answer.await.unwrap().unwrap().status(), StatusCode::OK);
+        });
+    }
+}

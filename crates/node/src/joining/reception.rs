@@ -217,11 +217,12 @@ impl Reception {
         if known.iter().any(|device| device.sponsor.is_none() && are_alike(&device.name, &volunteer.name)) {
             return talk.say(&Verdict::NameTaken).await;
         }
+        let members = known.into_iter().map(|member| member.device).collect();
         let delegation = match self.redeem(code) {
             Ok(delegation) => delegation,
             Err(verdict) => return talk.say(&verdict).await,
         };
-        let Ok(certificate) = certify(volunteer, delegation, handle).await else {
+        let Ok(certificate) = certify(volunteer, delegation, members, handle).await else {
             return talk.say(&self.give_back(code)).await;
         };
         let device = certificate.claims.device;
@@ -273,10 +274,15 @@ pub fn enrolled_here(rows: &DeskRows) -> Vec<Certificate> {
 }
 
 /// Gives a volunteer a number that is not in use, and returns once that is on disk.
-async fn certify(volunteer: Volunteer, delegation: Delegation, handle: &Handle) -> io::Result<Certificate> {
+async fn certify(
+    volunteer: Volunteer,
+    delegation: Delegation,
+    members: BTreeSet<DeviceId>,
+    handle: &Handle,
+) -> io::Result<Certificate> {
     let shelter = handle.enrolment.clone();
     let noted = handle.with_replica(move |replica| {
-        let device = unused_number(replica, || delegation.number(u32::from_le_bytes(crate::random())));
+        let device = unused_number(replica, &members, || delegation.number(u32::from_le_bytes(crate::random())));
         let certificate = delegation.enrol(volunteer, device, &shelter.secret);
         let value = postcard::to_stdvec(&certificate).expect("a certificate always encodes");
         DeskRows::on(replica.disk()).put(&key_of(device), &value).map(|()| certificate)
@@ -289,8 +295,7 @@ fn key_of(device: DeviceId) -> Vec<u8> {
 }
 
 /// The desk's rows lack the numbers that a lost store gave out, and the membership lacks phones that have yet to link.
-fn unused_number(replica: &mut Replica, mut draw: impl FnMut() -> DeviceId) -> DeviceId {
-    let members = BTreeSet::from_iter(replica.devices().iter().map(|member| member.device));
+fn unused_number(replica: &mut Replica, members: &BTreeSet<DeviceId>, mut draw: impl FnMut() -> DeviceId) -> DeviceId {
     loop {
         let device = draw();
         if !members.contains(&device) && DeskRows::on(replica.disk()).get(&key_of(device)).is_none() {
@@ -318,7 +323,8 @@ mod tests {
             Replica::open(enrolments.remove(0), disk, Default::default(), [0; 32], Default::default()).unwrap();
         DeskRows::on(replica.disk()).put(&key_of(given), &[]).unwrap();
         let mut draws = [member, given, free].into_iter();
-        assert_eq!(unused_number(&mut replica, || draws.next().unwrap()), free);
+        let members = replica.devices().iter().map(|member| member.device).collect();
+        assert_eq!(unused_number(&mut replica, &members, || draws.next().unwrap()), free);
     }
 
     #[test]

@@ -274,8 +274,10 @@ impl Replica {
         let (mut hits, mut own_read) = (Vec::new(), search.skip / OWN_STEP);
         let (latest, mut shown) = (self.clients.news.latest(&self.presenter(), self.districts.own()), Vec::new());
         for (Match { record, field, name, likeness, copy, resume_at, .. }, own_count) in merged {
-            let chosen = self.choose(record, copy.clone());
+            let is_known = !self.has_cache() && search.known.has(record, &field, &name);
+            let chosen = if is_known { None } else { self.choose(record, copy.clone()) };
             let is_current = match &chosen {
+                _ if is_known => true,
                 Some((copy, _)) => is_listed(copy, &field, &name, search.departed),
                 None => !self.local().contradicts(record, &field, &name),
             };
@@ -296,7 +298,7 @@ impl Replica {
                 continue;
             }
             given.insert(hit);
-            if chosen.is_none() && !self.withholding().may_be_rolled_back(record) {
+            if chosen.is_none() && !is_known && !self.withholding().may_be_rolled_back(record) {
                 // A bare name is shown too. The index of names does not say who wrote it, so with no copy that has
                 // the name, only the whole view is sure to include that update.
                 let mut copies = self.local().own_copy(record).into_iter().chain(copy);
@@ -440,6 +442,33 @@ mod tests {
 
     use super::*;
     use crate::testbed::{Testbed, noise};
+
+    #[test]
+    fn a_shelter_gives_the_same_hits_and_reads_none_that_the_caller_knows() {
+        use rand::{Rng, SeedableRng};
+        let (mut bed, mut dice) = (Testbed::new(&[Shelter]), rand_chacha::ChaCha8Rng::seed_from_u64(1));
+        let names = ["Ana Ruiz", "Anna Ruiz", "Ana Ruis", "Ana Maria Ruiz", "Bo Chen"];
+        let mut name = || names[dice.gen_range(0..names.len())];
+        for nth in 0..40 {
+            let record = bed.create(0, json!({ "name": name(), "alias/1": name() }));
+            if nth % 3 == 0 {
+                bed.edit(0, record, json!({ "set": { "name": name() } }));
+            }
+        }
+        let mut known = floodline_api::KnownHits::default();
+        for (name, limit) in [5, 20, 100].into_iter().flat_map(|limit| names.map(|name| (name, limit))) {
+            let mut ask = |known| {
+                let search = Search { name: name.into(), limit, departed: true, known, ..Search::default() };
+                let Reply::Found(found) = bed.ask(0, Request::Search(search)) else { panic!("those are not hits") };
+                let listed = |it: &Hit| (it.record, it.field.clone(), it.name.clone(), it.score);
+                (Vec::from_iter(found.hits.iter().map(listed)), found.more, found.hits)
+            };
+            let (plain, short) = (ask(Default::default()), ask(known.clone()));
+            assert_eq!((plain.0, plain.1), (short.0, short.1));
+            assert!(short.2.iter().all(|it| it.summary.is_none() == known.has(it.record, &it.field, &it.name)));
+            short.2.iter().for_each(|hit| known.add(hit));
+        }
+    }
 
     #[test]
     fn a_device_with_no_copy_lists_each_of_its_edits_until_one_comes() {

@@ -186,6 +186,7 @@ impl Replica {
                 .collect(),
             camps_without_a_shelter: self.membership.camps_without_a_shelter(self.districts.own()),
             membership_revision: self.membership.revision,
+            erasure_revision: self.membership.erasure_revision,
         }
     }
 }

@@ -21,15 +21,18 @@ fn without_twins(record: &Record, values: Vec<ValueView>) -> Vec<ValueView> {
     if values.len() < 2 {
         return values;
     }
-    let original = |value: &ValueView| value.by.map(|by| record.original(by));
-    let mut kept: Vec<ValueView> = Vec::new();
+    let (mut kept, mut by_original) = (Vec::<ValueView>::new(), BTreeMap::<_, Vec<usize>>::new());
     for value in values {
-        let is_twin = |other: &ValueView| other.value == value.value && original(other) == original(&value);
-        match kept.iter().position(is_twin) {
+        let original = value.by.map(|by| record.original(by));
+        let same_write = by_original.entry(original).or_default();
+        match same_write.iter().find(|&&at| kept[at].value == value.value) {
             // The original does not share the fate of a device that wrote it again.
-            Some(at) if value.by == original(&value) => kept[at] = value,
+            Some(&at) if value.by == original => kept[at] = value,
             Some(_) => {}
-            None => kept.push(value),
+            None => {
+                same_write.push(kept.len());
+                kept.push(value);
+            }
         }
     }
     kept

@@ -34,12 +34,16 @@ impl Cause {
 /// What the device said at the start of a run, beside its records and its marks.
 pub struct Circumstances {
     pub touched: Option<Touched>,
+    /// Without the steps of erasures.
     pub membership_revision: u64,
     pub devices: Vec<Enrolled>,
     pub now: i64,
     /// The latest that the time may really be.
     pub latest: i64,
 }
+
+/// Its state, whom it hides, and when it was ordered and undone.
+type ErasureAsSeen = (ErasureState, BTreeSet<EntryId>, [Option<i64>; 2]);
 
 #[derive(Default)]
 pub struct Dependencies {
@@ -55,7 +59,7 @@ pub struct Dependencies {
     /// The protections that have come or gone since the last run began.
     shifted: BTreeSet<Protection>,
     protections: BTreeSet<Protection>,
-    erasures: BTreeMap<ErasureId, (ErasureState, BTreeSet<EntryId>)>,
+    erasures: BTreeMap<ErasureId, ErasureAsSeen>,
     devices: BTreeSet<DeviceId>,
     /// How many of the devices the coordinator enrolled.
     not_volunteers: usize,
@@ -120,14 +124,15 @@ impl Dependencies {
         self.fire_from((Cause::NEXT_RUN, RecordId::default()), |cause| *cause <= until);
         let Touched { mut ids, has_destroyed } = found.touched.unwrap_or_default();
         self.changed.append(&mut ids);
-        let erased = self.erasures.values().filter(|(state, _)| has_destroyed && *state == ErasureState::Final);
-        self.changed.extend(erased.flat_map(|(_, entries)| entries).map(|entry| entry.record));
+        let erased = self.erasures.values().filter(|(state, ..)| has_destroyed && *state == ErasureState::Final);
+        self.changed.extend(erased.flat_map(|(_, entries, _)| entries).map(|entry| entry.record));
     }
 
     pub fn note_erasures(&mut self, erasures: &[Erasure]) {
         let summary = |erasure: &Erasure| {
             let stragglers = erasure.stragglers.iter().map(|it| it.entry.clone());
-            (erasure.id, (erasure.state, erasure.entries.iter().map(|it| it.entry.clone()).chain(stragglers).collect()))
+            let entries = erasure.entries.iter().map(|it| it.entry.clone()).chain(stragglers).collect();
+            (erasure.id, (erasure.state, entries, [Some(erasure.ordered.at), erasure.undone.as_ref().map(|it| it.at)]))
         };
         let before = std::mem::replace(&mut self.erasures, erasures.iter().map(summary).collect());
         for (id, erasure) in before.iter().chain(&self.erasures) {

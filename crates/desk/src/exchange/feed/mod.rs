@@ -38,8 +38,8 @@ pub(super) struct Feed {
 impl Feed {
     /// Call it before reading anything else for the run, so that whatever changes afterwards is left for the next.
     pub async fn begin(device: &Device, mut run: Run) -> Outcome<Self> {
-        let (membership_revision, devices) =
-            (device.status().await?.membership_revision, device.handle.enrolled().await?);
+        let (status, devices) = (device.status().await?, device.handle.enrolled().await?);
+        let membership_revision = status.membership_revision - status.erasure_revision;
         let (touched, now, latest) = (device.handle.take_touched(), device.now(), device.handle.time().latest);
         run.dependencies().note_circumstances(Circumstances { touched, membership_revision, devices, now, latest });
         Ok(Self { run, generation: 0, latest })
@@ -82,6 +82,11 @@ impl Feed {
         if std::mem::replace(&mut self.generation, screen.names.generation()) != self.generation {
             self.run.dependencies().note_protections(screen.names.protections());
         }
+    }
+
+    /// Has the next run build everybody, whose fuller pages may follow more links.
+    pub fn give_up(&mut self) {
+        self.run.dependencies().give_up();
     }
 
     /// Call it for each report and sighting of a case, before dating any of them.

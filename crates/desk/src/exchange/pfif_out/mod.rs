@@ -123,6 +123,9 @@ impl Export<'_> {
         let turn = self.device.versions_turn.lock().await;
         let mut graph = Graph::around(self.device, entries, self.now).await?;
         graph.follow_every_link(self.device).await?;
+        if graph.cut_short {
+            self.feed.iter_mut().for_each(Feed::give_up);
+        }
         // The marks are read after the entries, so they are at least as new.
         self.screen.refresh(self.device).await?;
         self.feed.iter_mut().for_each(|feed| feed.follow(&self.screen));

@@ -1,7 +1,7 @@
 //! Carries out a plan in batches. A row's values and its mark are in one write, so an import can stop anywhere, and
 //! importing the file again does the rest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_api::{
     CAMP, Create, Edit, EntryId, IMPORT_KEY, ITEM, Kind, MAX_FIELDS, Place, RecordId, Request, is_long_value,
@@ -23,6 +23,14 @@ const ROWS_A_BATCH: usize = 1024;
 struct Job {
     request: Request,
     rows: Vec<usize>,
+    /// If it joins several rows' edits: one for each, to make if the whole is refused.
+    singly: Vec<Job>,
+}
+
+impl Job {
+    fn new(request: Request, rows: Vec<usize>) -> Self {
+        Self { request, rows, singly: Vec::new() }
+    }
 }
 
 fn edit(record: RecordId, edit: Edit) -> Request {
@@ -92,12 +100,13 @@ async fn write(
     failures: &mut BTreeMap<usize, Problem>,
 ) {
     let (mut jobs, mut guests, mut leavers) = (Vec::new(), BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    let mut edits = Vec::new();
     for (at, decision) in batch.iter_mut().enumerate() {
         match decision.write.take() {
             Some(Write::Create(kind, fields)) => {
-                jobs.push(Job { request: create(kind, fields, import.device.camp()), rows: vec![at] })
+                jobs.push(Job::new(create(kind, fields, import.device.camp()), vec![at]))
             }
-            Some(Write::Edit(record, changes)) => jobs.push(Job { request: edit(record, changes), rows: vec![at] }),
+            Some(Write::Edit(record, changes)) => edits.push((at, record, changes)),
             Some(Write::CheckIn { roster, field, fields, check_out }) => {
                 guests.entry(roster).or_default().push((at, fields));
                 leavers.extend(check_out.map(|mark| (at, (field, mark))));
@@ -105,10 +114,11 @@ async fn write(
             None => {}
         }
     }
+    jobs.extend(joined(edits));
     let unmade = guests.iter().filter_map(|(roster, guests)| match roster {
         Roster::New { place, camp } if !new_rosters.contains_key(roster) => {
             let request = create(Kind::Roster, place_fields(place, camp, import.device.camp()), import.device.camp());
-            Some(Job { request, rows: guests.iter().map(|(at, _)| *at).collect() })
+            Some(Job::new(request, guests.iter().map(|(at, _)| *at).collect()))
         }
         _ => None,
     });
@@ -124,10 +134,57 @@ async fn write(
     let check_outs = leavers.into_iter().filter_map(|(at, (field, mark))| {
         let &(roster, check_in) = written.get(&at)?;
         let set = [(EntryId::of_field(roster, &field).mark(LEFT_BY), mark)].into();
-        let request = edit(roster, Edit { set, unset: vec![field], seen: Some(vec![check_in]), ..Edit::default() });
-        Some(Job { request, rows: vec![at] })
+        Some((at, roster, Edit { set, unset: vec![field], seen: Some(vec![check_in]), ..Edit::default() }))
     });
-    run(import, check_outs.collect(), failures).await;
+    run(import, joined(check_outs.collect()), failures).await;
+}
+
+/// Whether it only sets and unsets short values of guests, so that it means the same within a larger edit.
+fn can_be_joined(record: RecordId, edit: &Edit) -> bool {
+    let Edit { set, unset, add, keep, seen: _, unread, version: _, key } = edit;
+    set.keys().chain(unset).all(|field| EntryId::owning(record, field).guest.is_some())
+        && !set.iter().any(|(field, value)| is_long_value(field, value))
+        && add.is_empty()
+        && keep.is_empty()
+        && unread.is_empty()
+        && key.is_none()
+}
+
+/// Edits of a roster's guests share a write while they name the same values as seen, and change different guests.
+fn joined(mut edits: Vec<(usize, RecordId, Edit)>) -> Vec<Job> {
+    edits.sort_by_key(|(_, record, _)| *record);
+    let (mut jobs, mut guests, mut bytes) = (Vec::<Job>::new(), BTreeSet::new(), 0);
+    for (at, record, changes) in edits {
+        let own = BTreeSet::from_iter(changes.set.keys().chain(&changes.unset).map(|it| EntryId::owning(record, it)));
+        let size = size_of_fields(&changes.set) + changes.unset.iter().map(String::len).sum::<usize>();
+        let (is_joinable, request) = (can_be_joined(record, &changes), edit(record, changes));
+        let alone = Job::new(request.clone(), vec![at]);
+        if let Some(Job { request: Request::Edit(last, pack), rows, singly }) = jobs.last_mut()
+            && let Request::Edit(_, next) = &request
+            && is_joinable
+            && !singly.is_empty()
+            && (*last, &pack.seen, pack.version) == (record, &next.seen, next.version)
+            && guests.is_disjoint(&own)
+            && bytes + size <= PACK_BYTES
+            // A device may add a note to each field.
+            && 2 * (pack.set.len() + pack.unset.len() + next.set.len() + next.unset.len()) <= MAX_FIELDS
+        {
+            pack.set.extend(next.set.clone());
+            pack.unset.extend(next.unset.clone());
+            rows.push(at);
+            singly.push(alone);
+            guests.extend(own);
+            bytes += size;
+        } else {
+            jobs.push(Job { request, rows: vec![at], singly: Vec::from_iter(is_joinable.then_some(alone)) });
+            (guests, bytes) = (own, size);
+        }
+    }
+    jobs
+}
+
+fn size_of_fields(fields: &Fields) -> usize {
+    fields.iter().map(|(field, value)| field.len() + value.to_string().len()).sum()
 }
 
 /// A write's long values are stored as one text, which an erasure can destroy only whole. So a pack has those of at most
@@ -135,7 +192,7 @@ async fn write(
 fn packs(roster: RecordId, guests: Vec<(usize, Fields)>) -> Vec<Job> {
     let (mut packs, mut bytes, mut has_text) = (Vec::<(Fields, Vec<usize>)>::new(), 0, false);
     for (at, fields) in guests {
-        let size: usize = fields.iter().map(|(field, value)| field.len() + value.to_string().len()).sum();
+        let size = size_of_fields(&fields);
         let is_long = fields.iter().any(|(field, value)| is_long_value(field, value));
         bytes += size;
         let has_room = |pack: &Fields| bytes <= PACK_BYTES && pack.len() + fields.len() <= MAX_FIELDS;
@@ -151,7 +208,7 @@ fn packs(roster: RecordId, guests: Vec<(usize, Fields)>) -> Vec<Job> {
             }
         }
     }
-    packs.into_iter().map(|(set, rows)| Job { request: edit(roster, Edit { set, ..Edit::default() }), rows }).collect()
+    packs.into_iter().map(|(set, rows)| Job::new(edit(roster, Edit { set, ..Edit::default() }), rows)).collect()
 }
 
 /// Gives the record and the update of each row that was written, and notes why any other was not.
@@ -160,12 +217,15 @@ async fn run(
     jobs: Vec<Job>,
     failures: &mut BTreeMap<usize, Problem>,
 ) -> BTreeMap<usize, (RecordId, floodline_api::UpdateId)> {
-    let (mut written, mut jobs) = (BTreeMap::new(), jobs.into_iter().peekable());
-    while jobs.peek().is_some() {
-        let (requests, rows): (Vec<_>, Vec<_>) = jobs.by_ref().take(BATCH).map(|job| (job.request, job.rows)).unzip();
-        for (outcome, rows) in import.device.write_all(requests).await.into_iter().zip(rows) {
+    let (mut written, mut jobs) = (BTreeMap::new(), VecDeque::from(jobs));
+    while !jobs.is_empty() {
+        let batch = jobs.drain(..BATCH.min(jobs.len())).map(|job| (job.request, (job.rows, job.singly)));
+        let (requests, rows): (Vec<_>, Vec<_>) = batch.unzip();
+        for (outcome, (rows, singly)) in import.device.write_all(requests).await.into_iter().zip(rows) {
             match outcome {
                 Ok(done) => written.extend(rows.into_iter().map(|at| (at, (done.record, done.update)))),
+                // One guest may have been erased meanwhile, which must not keep out the others' news.
+                Err(problem) if singly.len() > 1 && problem.status.is_client_error() => jobs.extend(singly),
                 Err(problem) => failures.extend(rows.into_iter().map(|at| (at, problem.clone()))),
             }
         }
