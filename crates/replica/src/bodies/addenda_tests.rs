@@ -134,6 +134,42 @@ fn a_peer_that_has_an_addendum_is_not_offered_it_at_every_pass() {
     assert_eq!(offered, [true, false]);
 }
 
+/// The trunk truck has been given 40 more notes, in eight addenda. Returns a record, and the addenda's stored size.
+fn noted_often() -> (Testbed, RecordId, u64) {
+    let (mut bed, record) = noted();
+    bed.meet(TRUNK, HOME);
+    for batch in 0..8 {
+        for n in 5 * batch..5 * batch + 5 {
+            bed.edit(ABROAD, record, json!({"set": {format!("note_{n}"): noise(100 + n, 200)}}));
+        }
+        bed.meet(TRUNK, ABROAD);
+    }
+    let new = carried(&bed, TRUNK)
+        .into_iter()
+        .filter(|offer| matches!(offer.load, Load::Addendum(address) if !bed.devices[HOME].addenda.has_had(address)));
+    let stored = new.map(|offer| u64::from(offer.bytes)).sum();
+    (bed, record, stored)
+}
+
+/// The bytes of bodies that the trunk truck then brings home.
+fn deliver(bed: &mut Testbed, record: RecordId) -> u64 {
+    let before = bed.devices[HOME].tally.contact.bodies;
+    bed.meet(TRUNK, HOME);
+    let view = bed.read(HOME, record).unwrap();
+    assert!((0..40).all(|n| view.value(&format!("note_{n}")) == Some(&noise(100 + n, 200))));
+    bed.devices[HOME].tally.contact.bodies - before
+}
+
+#[test]
+fn a_note_crosses_without_the_summary_that_the_peer_has_unless_it_speaks_wire_version_18() {
+    let [(whole, stored), (short, _)] = [crate::Wire::BASE, crate::Wire::default()].map(|wire| {
+        let (mut bed, record, stored) = noted_often();
+        bed.devices[HOME].cx.wire = wire;
+        (deliver(&mut bed, record), stored)
+    });
+    assert!(whole >= stored && short + 40 * 40 < whole, "{short} and {whole} bytes crossed, of {stored} stored");
+}
+
 #[test]
 fn a_carrier_that_is_only_just_full_drops_only_as_many_notes_as_it_must() {
     let (mut bed, record) = noted();

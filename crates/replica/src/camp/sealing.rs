@@ -2,23 +2,27 @@
 //! A log whose floor has given way is sealed for the last time here, and started again.
 
 use floodline_disk::Table;
+use floodline_fleet::Role;
 use floodline_record::Writer;
 use rand_chacha::rand_core::RngCore;
 
-use crate::bodies::{BodyStore, remains};
+use super::sealer::parts;
+use crate::bodies::BodyStore;
+use crate::context::Context;
 use crate::custody::COPIES;
 use crate::custody::holdings::Lane;
+use crate::hub::Hub;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, SyncMessage};
-use crate::link::{LOCAL, Link};
+use crate::link::{LOCAL, Link, Links};
 use crate::log::{Entry, Segment, forks};
 use crate::repair::Orphans;
 use crate::storage::eviction::Use;
 use crate::storage::log_holes::Holes;
 use crate::storage::rows::Rows;
 use crate::timers::Timer;
-use crate::version::{Position, Stream, VersionVector};
-use crate::{Millis, Replica};
+use crate::version::{Stream, VersionVector};
+use crate::{LinkId, Millis, Replica};
 
 /// Loose entries are sealed at this size even with no contact in sight, which bounds the memory that sealing takes.
 const MAX_LOOSE_BYTES: u64 = 2 << 20;
@@ -29,8 +33,30 @@ pub(crate) const URGENT_SEAL: Millis = Millis::seconds(1);
 /// In a divided fleet each segment costs about 200 bytes on every link of the province, which is thirty summaries. So a
 /// write that is made during a vehicle's visit waits for the next one, unless the vehicle stays for this long.
 const PARKED_AFTER: Millis = Millis::minutes(5);
+/// A phone that arrives from another camp is its own hub at first, and joins this camp well within this time.
+const JOINED_AFTER: Millis = Millis::minutes(1);
 /// And this soon, while the camp has to rely on a keeper that takes segments only.
 pub(crate) const LEAN_SEAL: Millis = Millis(500);
+
+fn is_to_a(link: &Link, role: Role) -> bool {
+    link.peer.as_ref().is_some_and(|peer| peer.role == role)
+}
+
+/// How long a visitor must stay to be given what is written meanwhile. Nothing if the peer is no visitor.
+fn patience_with(link: &Link) -> Option<Millis> {
+    match link.peer.as_ref().filter(|peer| peer.bond == Bond::Far)?.role {
+        Role::Shelter => None,
+        Role::Handheld => Some(JOINED_AFTER),
+        Role::Truck | Role::Drone => Some(PARKED_AFTER),
+    }
+}
+
+/// A keeper that was behind when a seal was announced has since been sent more of its entries, which are still loose there.
+pub(crate) fn tell_keepers(cx: &mut Context, hub: &Hub, links: &mut Links, sealed_late: VersionVector) {
+    for &keeper in hub.keepers.iter().filter(|_| !sealed_late.is_empty()) {
+        links.send(cx, keeper, SyncMessage::Sealed(sealed_late.clone()));
+    }
+}
 
 impl Replica {
     /// Adds a whole entry to the log.
@@ -48,10 +74,12 @@ impl Replica {
 
         let limit = MAX_LOOSE_BYTES.min(self.cx.disk.capacity() / 16);
         // A keeper seals when its hub does, unless the hub has far more room than it.
-        if self.cx.disk.bytes(Table::Loose) > if self.duty.is_sequencing() { limit } else { limit + limit / 2 } {
+        if self.sealer.unclaimed_bytes(&self.cx) > if self.duty.is_sequencing() { limit } else { limit + limit / 2 } {
             self.cx.timers.set(Timer::Seal, self.cx.now);
         }
-        if self.hub.keepers.iter().any(|&keeper| self.exchanges.follows_lean(keeper) == Some(true)) {
+        // In a divided fleet such a keeper is sent drafts.
+        let is_lean = |&keeper: &LinkId| self.exchanges.follows_lean(keeper) == Some(true);
+        if !self.districts.is_divided() && self.hub.keepers.iter().any(is_lean) {
             self.cx.timers.set(Timer::Seal, self.cx.now + LEAN_SEAL);
         }
         // Another camp's kiosk gives a person's place until their mark arrives.
@@ -63,7 +91,10 @@ impl Replica {
         let far = far.filter_map(|(id, _)| self.links.get(id));
         // Writes that were made before the contact have been held up already, and tend to come in numbers.
         let age = Millis::seconds(self.cx.wall.0.saturating_sub(entry.write.update.at.0).clamp(0, 86_400) as u64);
-        let can_wait = |link: &Link| !is_urgent && age <= self.cx.now - link.opened && self.can_keep_writes_from(link);
+        let is_fresh = |link: &Link| age <= self.cx.now - link.opened;
+        let can_wait = |link: &Link| {
+            !is_urgent && self.can_keep_writes_from(link) && (is_fresh(link) || is_to_a(link, Role::Handheld))
+        };
         if let Some(opened) = far.filter(|link| !can_wait(link)).map(|link| link.opened).max() {
             let pause = if self.cx.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 };
             self.cx.timers.set(Timer::Seal, self.last_seal + if is_urgent { URGENT_SEAL } else { pause });
@@ -74,27 +105,25 @@ impl Replica {
         Ok(())
     }
 
-    /// Whether the peer is a vehicle in a divided fleet, and this camp's writes are on three disks without it.
-    fn can_keep_writes_from(&self, link: &Link) -> bool {
-        let is_a_vehicle = link.is_far() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
-        is_a_vehicle && self.districts.is_divided() && self.hub.keepers.len() >= COPIES - 1
+    /// Whether the peer is a visitor in a divided fleet, and this camp's writes are on three disks without it.
+    pub(crate) fn can_keep_writes_from(&self, link: &Link) -> bool {
+        patience_with(link).is_some() && self.districts.is_divided() && self.hub.keepers.len() >= COPIES - 1
     }
 
     /// Seals what has been written during a vehicle's visit, once that has lasted. It is called in every poll, since a timer
     /// for sealing would ring after the vehicle had gone.
     pub(crate) fn seal_for_parked_vehicles(&mut self) {
-        let mut visitors = self.exchanges.keys().filter_map(|id| self.links.get(id)?.peer.as_ref());
+        let visitors = self.exchanges.keys().filter_map(|id| self.links.get(id));
         if self.districts.is_divided()
             && !self.districts.is_headquarters()
-            && visitors.any(|peer| peer.bond == Bond::Far && peer.role.is_vehicle())
+            && let Some(due) = visitors.filter_map(|it| Some(self.last_seal.max(it.opened) + patience_with(it)?)).min()
             && self.cx.disk.bytes(Table::Loose) > 0
         {
-            let due = self.last_seal + PARKED_AFTER;
             if self.cx.now >= due { self.seal_all() } else { self.cx.timers.set(Timer::Offer, due) }
         }
     }
 
-    /// Seals every loose entry, and then adds the segments that thin links have brought meanwhile.
+    /// Sets about sealing every loose entry, and then adds the segments that thin links have brought meanwhile.
     pub(crate) fn seal_all(&mut self) {
         self.cx.timers.cancel(Timer::Seal);
         self.last_seal = self.cx.now;
@@ -104,7 +133,7 @@ impl Replica {
             self.batch.note_seal(self.cx.now, interval);
         }
         let through = self.log.vector().clone();
-        self.seal(&through);
+        self.sealer.seal(parts!(self), &through);
         // A keeper may have loose entries that reached this hub only as a segment, with no bodies.
         for keeper in self.hub.keepers.clone() {
             let Some(exchange) = self.exchanges.get_mut(&keeper) else { continue };
@@ -122,7 +151,7 @@ impl Replica {
             } else if !self.make_room_for(Use::Summaries, floodline_index::bytes_to_take(&segment, &bytes, true)) {
                 return Err(Fault::Overloaded);
             }
-            forks::check_continuity(&mut self.cx, &self.log, &self.membership, &bytes);
+            forks::check_continuity(&mut self.cx, &self.log, &self.membership, &segment, &bytes);
             let growth = self.log.add_segment(&mut self.cx, &segment, &bytes, &self.membership)?;
             self.tally.contact.updates += growth.updates.len() as u64;
             self.last_segment.restart(&mut self.cx);
@@ -143,25 +172,7 @@ impl Replica {
         let Some(hub) = self.links.upstream.and_then(|hub| self.links.peer(hub)).map(|hub| hub.device) else { return };
         let mut through = self.log.vector().clone();
         through.retain(|stream, _| stream.0.device != hub);
-        self.seal(&through);
-    }
-
-    pub(crate) fn seal(&mut self, through: &VersionVector) {
-        let streams = self.log.loose_streams().into_iter().map(|stream| Position { stream, n: through.get(stream) });
-        let segments: Vec<_> = streams.flat_map(|through| self.log.seal(&mut *self.cx.disk, through)).collect();
-        if segments.is_empty() {
-            return;
-        }
-        segments
-            .iter()
-            .for_each(|entries| self.body_store.wrap(&mut *self.cx.disk, &self.membership, entries, self.cx.now));
-        segments.iter().for_each(|entries| self.pasts.keep(&mut *self.cx.disk, entries));
-        self.exchanges.rewind_feeds();
-        remains::review_remains_soon(&mut self.cx, self.me.role);
-        self.exchanges.invalidate_offers();
-        if self.exchanges.has_contact() {
-            self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
-        }
+        self.sealer.seal(parts!(self), &through);
     }
 
     pub(crate) fn review_floor(&mut self) {
@@ -171,6 +182,7 @@ impl Replica {
         }
         tracing::warn!("started the log again, since what it had let go of is no longer safe elsewhere");
         self.seal_all();
+        self.sealer.finish(parts!(self));
         self.hang_up_all();
         self.log.fold_all(&mut self.cx);
         let disk = &mut *self.cx.disk;
