@@ -2,6 +2,7 @@
 
 **The questions.** Where does the CPU go in `valley-1000 --storm --faults` once its backlog is large, and does the run end in 45 minutes on 8 cores? How late are finds in `basin` and `basin-1000 --untidy --faults`, and do those and `valley-100` pass `check`?
 The hot spots of a storm grow with the square of its backlog, so a smaller storm hides them. Each of these runs needs 8 cores and much of their memory for up to an hour, so each had a machine of its own.
+After the changes, the last question is whether they meet their targets together, and leave the calm runs no worse. That repeats those runs and the `fork` ones, which is more CPU than one computer has in an hour.
 
 ## Before
 
