@@ -217,11 +217,11 @@ fn a_later_format_is_refused_and_left_as_it_is() {
     Store::open(folder.path(), settings(MB)).unwrap().close().unwrap();
     let path = folder.path().join("store.db");
     let mut bytes = fs::read(&path).unwrap();
-    bytes[63] = 17;
+    bytes[63] = 18;
     let sum = crc32fast::hash(&[&[0; 8], &bytes[..1020]].concat());
     bytes[1020..1024].copy_from_slice(&sum.to_le_bytes());
     fs::write(&path, &bytes).unwrap();
-    assert!(matches!(Store::open(folder.path(), settings(MB)), Err(OpenError::UnknownFormat { found: 17 })));
+    assert!(matches!(Store::open(folder.path(), settings(MB)), Err(OpenError::UnknownFormat { found: 18 })));
     assert_eq!(fs::read(&path).unwrap(), bytes);
 }
 

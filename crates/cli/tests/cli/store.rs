@@ -56,7 +56,7 @@ fn check_upgrade(old_format: u8, devices: [(&str, [&str; 2]); 2]) {
         site.run(device, "sighting 'Ife Okoro'");
         assert!(site.finds(device, "Ana Ruiz") && !site.log(device).contains("repaired"));
         site.signal(device, "TERM");
-        assert_eq!(format(), 16);
+        assert_eq!(format(), 17);
     }
 }
 

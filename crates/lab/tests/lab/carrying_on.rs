@@ -222,7 +222,7 @@ fn a_writer_whose_lasting_report_is_lost_writes_it_again_and_goes_on_writing() {
     assert_eq!(valley.values("s0", "omar", "text"), text);
     assert_eq!(valley.read("s0", "omar").kind, Some(Kind::Person), "it has lost its kind with its create");
     assert_eq!(valley.read("h1", "omar").version, valley.read("s0", "omar").version);
-    assert_eq!(valley.status("h1").stranded, 11);
+    assert_eq!(valley.status("h1").stranded, 12);
 }
 
 /// By hour 72, `h3` and `h4` alone have the laptop's edits, and have been told so. `h4` is away from hour 76 to 85.
