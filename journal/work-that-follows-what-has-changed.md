@@ -35,11 +35,23 @@ None of these changes is meant to alter what a device sends or stores.
 | A full phone learnt its vocabulary again after each trim | 1.3% late | The words that stay are moved |
 | A hub verified a second copy, and compressed it twice, at each refusal | Under 0.5%, but the simulator shares checks of signatures | It recognises the copy by its hash (`replica/src/custody/copies/weighed.rs`) |
 | A review of fetches opened the bundle of each text that had come | 2.2% small | A text that was read in the hold is only looked up |
+| A full phone read a row for each of its records at each write | A step of 483 ms in the story `large-full-hub-hardly-relays` | It lists the records that have replaced texts |
 | A phone decoded its whole cache at each change of hubs | Up to 4% small | It decodes only the start of each row |
 
 One mistake was caught by the test that compares the index with a full reading. A segment takes the offset of its first entry, so a repeat in it can come before the item that has the original. The first item that reaches an update therefore does not end the search if the update is a repeat there.
 
 We chose an index in memory over a row for each digest. A row would cost every device a write for each update that has a text, and most devices never look one up. The index is built at the first lookup, and takes about 3 bytes for each writer of each item. Its first form took 12, which came to 970 MB in the full storm.
+
+## What was measured together
+
+We did not time each change by itself, since one build and one storm took over 20 minutes on a shared machine. Each figure here is one run.
+
+- A `gorge --storm --faults` of 6,000 updates a day, with phones of 3 MB, took 120 CPU seconds before and 95 after the first two commits. Its finds, opens, custody times and the bytes of every link were identical.
+  The later changes (the one walk, the answers' sizes, the vocabulary, the second copies, the fetches and the replaced texts) were not compared in that way.
+- With those two commits, the full storm reached its last write after 1,500 s on 8 cores, and hour 108 after 1,680 s, of which the heap sampler took 6%. It was stopped there, with 29 GB resident. That was before the changes to memory below.
+
+So the writes alone take over half of the 45 minutes. What stands in the way is that 40 shelters and over a hundred phones each index and match 1.2 million updates, and that each hop codes its own deltas.
+At about hour 100, indexing was 15% of the CPU, coding deltas 11%, searches 11%, matching names 6%, and offers and answers 10%. Nothing else was over 5%.
 
 ## Memory
 
@@ -54,4 +66,5 @@ We considered keeping large values in a mapped file, which would take about 5 GB
 ## Not done
 
 - `Pushes::match_some` takes 5 to 7%. It is the matching of each new name, once on each shelter, and not repeated work.
+- `adopt_report` still reads the log since its report was made in one step, which was 1.1% of one window.
 - `take_waiting` and `retry_parked` did not reach 0.5% of any of these profiles, and are unchanged.

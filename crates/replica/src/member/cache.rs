@@ -79,6 +79,8 @@ pub(crate) struct Cache {
     /// The hub that a simulator has found to watch these, since they last changed. See `hub/watching.rs`.
     pub found_watched: Cell<Option<DeviceId>>,
     pub(super) leases: Leases,
+    /// The records that may have `replaced_bodies`, once all have been looked through.
+    pub(super) with_replaced_bodies: Option<BTreeSet<RecordId>>,
     unfolded: BTreeMap<RecordId, Vec<Arc<Update>>>,
     /// Records whose bodies may include some that are no longer needed.
     unswept: BTreeSet<RecordId>,
@@ -122,6 +124,7 @@ impl Cache {
             kept: BTreeMap::new(),
             found_watched: Cell::new(None),
             leases: Leases::open(disk),
+            with_replaced_bodies: None,
             unfolded: BTreeMap::new(),
             unswept: BTreeSet::new(),
             pages: 0,

@@ -161,7 +161,8 @@ impl Replica {
             self.cache.refresh(&mut *self.cx.disk, refresh);
             for (id, before) in touched {
                 let replaced = &before - &self.local().own_bodies(id);
-                let are_kept = replaced.is_empty() || replaced_bodies::keep(&mut *self.cx.disk, id, &replaced);
+                let are_kept =
+                    replaced.is_empty() || self.cache.keep_replaced_bodies(&mut *self.cx.disk, id, &replaced);
                 if !are_kept {
                     self.recorder().pin(id);
                     let copy = self.local().own_copy(id).unwrap_or_default();
