@@ -110,6 +110,6 @@ The tests are `full-camp-copies-the-text` and `wiped-writer-stays-in-a-full-camp
 
 - **From about hour 53, the large scenario's camp is full, and its new writes have at most one other copy until a truck comes.** By then, each earlier body is on four disks:
   three compressed, and its writer's. Counting the writer's copy as one of the three would put that off, by our estimate, until hour 75. We have not built that.
-  [Later changes](bugs/full-camp-makes-too-few-copies.md) added third copies and moved these thresholds. The room still runs out in `open/fourth-copies-leave-no-room-for-a-second`.
+  [Later changes](bugs/full-camp-makes-too-few-copies.md) added third copies and moved these thresholds. The room still runs out in the end.
 - Stuck writes go ahead of parcels, so new ones can delay the rest. So can repeats beyond the 16,384 that `Keeping` lists, or of writes that a vehicle keeps only in transit.
 - When only the hub has room, it seals each write into a slice of its own, which takes about ten times the bytes.

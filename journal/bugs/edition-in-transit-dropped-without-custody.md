@@ -14,4 +14,4 @@ The world then failed at a third drop: the phone dropped from its *log* a segmen
 
 **Cost.** Editions use some of the room for pinned copies. A phone that is posted to another district keeps the segments for which it had too few receipts when it left. Neither was measured.
 
-**Test.** `an_edition_and_a_segment_in_transit_are_each_pinned_until_they_have_custody` and `a_segment_in_memory_stays_until_three_other_devices_have_it`. `a_tiny_phone_at_a_border_keeps_on_its_disk_what_is_not_custodied` plays the world.
+**Test.** `an_edition_and_a_segment_in_transit_are_each_pinned_until_they_have_custody` and `a_segment_beyond_its_share_stays_until_three_other_devices_have_it`. `a_tiny_phone_at_a_border_keeps_on_its_disk_what_is_not_custodied` plays the world.

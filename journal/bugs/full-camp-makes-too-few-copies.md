@@ -24,12 +24,12 @@ The first four changes took the camp from about 50 rounds of writes on three ple
 
 `status` counts the writes that no other disk has (`only_here`). The reply to a write cannot say so, since it is given before any neighbour is asked.
 
-We also cut the reserve that second copies leave on a quiet phone from 22% to 16%. The story `full-keeper-lacks-one-slice` then broke `OwnRoom`: a phone of 863 KB refused a write after 43 KB of its own. `wiped-laptops-writes-stay-saved` failed too. Both pass at 22%, which we kept. A smaller reserve needs a smaller promise than a sixteenth of the disk.
+We also cut the reserve that second copies leave on a quiet phone from 22% to 16%. The story `full-keeper-lacks-one-slice` then broke `OwnRoom`: a phone of 863 KB refused a write after 43 KB of its own. `wiped-laptops-writes-stay-saved` failed too. Both pass at 22%, which we kept. With compression we tried 18%, so that second copies would go on until a fifth of the disk was free, and the same two stories failed. A smaller reserve needs a smaller promise than a sixteenth of the disk.
 
 **What is still so.** That story is at the edge of what four such phones can hold: it passes with two of five other seeds. Each earlier text is in three holds and also, uncompressed, in its writer's outbox. Neither copy may go before custody.
 Making only two pledged copies would need a camp with one keeper, on which the rule for what a phone may be shown depends. It would put off the end by about a third, and a finite camp must still fill.
 
-Compressing the outbox would free about 75 KB on each of the three busy phones. To bound that gain, we gave each phone that much more disk instead. It moves the edge and does not remove it, so we did not change the stored format for it.
+A phone now compresses the texts in its outbox before it refuses a second copy or a write of its own. With 90 rounds the text then survives with all of six seeds, where it did with two. With 105 rounds it survives with none. An earlier trial, which gave each phone more disk instead, also showed that this only moves the edge.
 
 | rounds | disk | seeds of 1 to 3 in which the text survives | in which the name does |
 | --- | --- | --- | --- |
@@ -40,4 +40,4 @@ Compressing the outbox would free about 75 KB on each of the three busy phones. 
 
 **Cost.** A phone whose own writes have taken over a fifth of its disk can refuse further ones 4% of its disk sooner. The room that it keeps for second copies of summaries falls from 4% to 2%. A fresh write in a full camp crosses the radio up to twice more. The protocol has two more messages.
 
-**Test.** The stories `full-camp-makes-no-second-copy` and `burst-in-a-full-camp-gets-second-copies`, and `custody/copies/full_camp_tests.rs`. The story `fourth-copies-leave-no-room-for-a-second` is expected to fail.
+**Test.** The stories `full-camp-makes-no-second-copy` and `burst-in-a-full-camp-gets-second-copies`, and `custody/copies/full_camp_tests.rs`. The story `fourth-copies-leave-no-room-for-a-second` passes with compression.

@@ -23,4 +23,4 @@ In seed 32100154, a phone with 162 KB of records joins a hub that has 41 KB free
 **Cost.** A drive can leave holes in a full phone's log, as a vehicle can. A drive has a new kind of piece, which an earlier release counts as refused. A shelter compiles its reports when it takes in a drive. The time was not measured.
 
 **Test.** `crates/lab/tests/lab/harsh_worlds.rs`, and the stories `full-phone-stays-stale-when-only-drives-come`, `lone-full-phone-stays-stale-when-only-drives-come` and `cache-ahead-of-its-log-stays-parked`.
-`known_bug_a_phone_whose_records_fit_in_no_report_catches_up_by_drive` and `known_bug_a_phone_that_joins_a_tiny_full_hub_catches_up_by_drive` are expected to fail.
+`known_bug_a_phone_that_joins_a_tiny_full_hub_catches_up_by_drive` is expected to fail. World 41100020, whose phone's records fitted in no report, now passes. That is probably because phones compress their texts, since nothing was changed in how reports are made.

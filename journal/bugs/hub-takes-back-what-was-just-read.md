@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A new message, of up to 1 MB, when a hub would end leases.
 
-**Test.** `a_hub_that_lacks_unshown_news_ends_only_the_leases_that_it_changed` in `crates/replica/src/client/past_tests.rs`.
+**Test.** `a_hub_that_lacks_unshown_news_ends_no_recent_lease` in `crates/replica/src/client/past_tests.rs`.

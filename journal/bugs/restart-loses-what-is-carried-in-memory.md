@@ -8,9 +8,9 @@ Status: open, tried
 
 **Tried.** A full phone lends transit only 3% of its disk, though up to 27% is idle. We let it lend enough for the largest segment, 128 KB, as long as 8% stayed free. That broke the story `wiped-laptops-writes-stay-saved` with 2 of 6 seeds: a keeper held a spare segment of 21 KB, and refused the summaries that a mark needed. Eviction trims copies in transit only down to their allowance, so a larger allowance needs that changed first.
 
-In a fleet of one district, only a custodied segment is carried in memory. Harsh world 62 and world 90078516 showed that a restart otherwise drops a copy that the promise on eviction covers. A border phone can still do that.
+Only a custodied segment is carried in memory. Harsh world 62 and world 90078516 showed that a restart otherwise drops a copy that the promise on eviction covers.
 
-A phone that lacks the room, or whose 3% for pinned copies is too small for a segment that is not yet custodied, can carry it only in memory.
+A phone that lacks the room can carry a custodied segment only in memory, and [refuses any other](phone-drops-a-foreign-summary-that-no-shelter-has.md).
 A segment is signed whole, so it cannot be cut into parts as a bundle is. Each carrier would have to track byte offsets for peers that it has never met, and we did not build that.
 
-**Test.** `known_bug_a_segment_that_is_larger_than_the_disks_room_outlasts_a_restart`.
+**Test.** `known_bug_a_custodied_segment_that_is_larger_than_the_disks_room_outlasts_a_restart`.

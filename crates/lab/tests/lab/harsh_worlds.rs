@@ -51,8 +51,7 @@ fn a_drives_spare_bundles_do_not_keep_out_one_that_needs_a_third_holder() {
 }
 
 #[test]
-#[should_panic(expected = "Broken (Identical)")]
-fn known_bug_a_phone_whose_records_fit_in_no_report_catches_up_by_drive() {
+fn a_phone_that_is_full_of_its_own_texts_catches_up_by_drive() {
     assert_all_hold(&[41_100_020], tiny_disks(Some(Hardship::OnlyDrives)));
 }
 

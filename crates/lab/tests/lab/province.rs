@@ -121,3 +121,10 @@ fn known_bug_a_lasting_mark_waits_for_a_shelter_that_was_enrolled_late() {
 fn nothing_is_dropped_for_a_mark_that_a_ruling_has_made_easier() {
     assert!(broken_in(&[5_000_031], &[]).iter().all(|&(_, clause)| clause == Clause::Lasting));
 }
+
+/// A phone carries a segment whole, and is then sent its core.
+#[test]
+fn a_core_never_takes_the_place_of_its_whole_segment() {
+    let draw = Draw { districts: true, harsh: true, ..Draw::default() };
+    assert_eq!(hostile::trial(83060031..83060032, draw, || {}).unwrap().failures, Default::default());
+}

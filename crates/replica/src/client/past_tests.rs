@@ -282,12 +282,16 @@ fn a_restart_keeps_the_order_in_which_records_were_last_read() {
 
 /// The ages in three records that a phone has just read, once a handheld hub has taken its cache back. Only the hub has an
 /// edit to the second, and only the cache had one to the third.
-fn ages_after_going_back() -> [Option<serde_json::Value>; 3] {
+fn ages_after_going_back(is_by_a_new_writer: bool) -> [Option<serde_json::Value>; 3] {
     let other = 2;
     let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
     let [unchanged, edited_here, edited_there] = [1, 2, 3].map(|age| bed.create(DESK, json!({"age": age})));
     [PHONE, other].into_iter().for_each(|phone| bed.meet(phone, DESK));
     [unchanged, edited_here, edited_there].into_iter().for_each(|id| assert!(bed.read(PHONE, id).is_some()));
+    if is_by_a_new_writer {
+        bed.restart(DESK, false);
+        bed.wait(Millis::minutes(1));
+    }
     // The cache takes an edit from the shelter, and the phone's own log does not.
     let unshown = bed.edit(DESK, edited_there, json!({"set": {"age": 9}})).update;
     let (desk, cut) = (&bed.devices[DESK], &bed.devices[PHONE].cache.cut);
@@ -322,7 +326,13 @@ fn ages_after_going_back() -> [Option<serde_json::Value>; 3] {
 
 #[test]
 fn a_hub_that_lacks_unshown_news_ends_no_recent_lease() {
-    assert_eq!(ages_after_going_back(), [Some(json!(1)), Some(json!(7)), Some(json!(3))]);
+    assert_eq!(ages_after_going_back(false), [Some(json!(1)), Some(json!(7)), Some(json!(3))]);
+}
+
+#[test]
+#[should_panic(expected = "a record that was just read is unavailable")]
+fn known_bug_a_hub_that_lacks_a_new_writers_unshown_edit_ends_no_recent_lease() {
+    assert_eq!(ages_after_going_back(true)[2], Some(json!(3)), "a record that was just read is unavailable");
 }
 
 #[test]

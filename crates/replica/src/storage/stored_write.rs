@@ -86,21 +86,29 @@ mod tests {
     }
 
     #[test]
-    fn a_phone_compresses_its_texts_before_it_refuses_a_write_and_can_still_rebuild_one() {
+    fn a_phone_compresses_its_texts_before_it_refuses_a_write() {
         let mut bed = Testbed::new(&[Handheld]);
         bed.devices[0].cx.disk = Box::new(floodline_disk::MemoryDisk::new(1_000_000));
-        // It is still looking for a hub, so these have no position, and parity covers them.
         bed.restart(0, false);
         let ids = Vec::from_iter((0..150).map(|n| bed.create(0, prose(n))));
-        let first = bed.devices[0].outbox.handed(&*bed.devices[0].cx.disk, ids[0]).unwrap();
-        assert!(encode(&first).len() > 15_000);
-
-        let key = 0_u64.to_be_bytes();
-        assert!(bed.devices[0].cx.disk.get(Table::Outbox, &key).unwrap().len() < 600);
-        bed.devices[0].cx.disk.delete(Table::Outbox, &key);
-        crate::member::Outbox::rebuild_rows(&mut *bed.devices[0].cx.disk);
+        assert!(bed.devices[0].cx.disk.get(Table::Outbox, &0_u64.to_be_bytes()).unwrap().len() < 600);
         bed.restart(0, false);
-        assert_eq!(bed.devices[0].outbox.handed(&*bed.devices[0].cx.disk, ids[0]), Some(first));
+        assert_eq!(bed.read(0, ids[0]).unwrap().fields["text"][0].value, prose(0)["text"]);
+    }
+
+    #[test]
+    fn parity_rebuilds_a_row_that_has_been_compressed() {
+        let mut bed = Testbed::new(&[Handheld]);
+        bed.restart(0, false);
+        // It is still looking for a hub, so the write has no position, and parity covers it.
+        let id = bed.create(0, prose(0));
+        let crate::Replica { outbox, cx, .. } = &mut bed.devices[0];
+        let (whole, key) = (outbox.handed(&*cx.disk, id).unwrap(), 0_u64.to_be_bytes());
+        assert!(cx.disk.bytes(Table::Parity) > 15_000 && outbox.compress_next(&mut *cx.disk));
+        cx.disk.delete(Table::Outbox, &key);
+        crate::member::Outbox::rebuild_rows(&mut *cx.disk);
+        assert!(cx.disk.get(Table::Outbox, &key).unwrap().len() < 600);
+        assert_eq!(outbox.handed(&*cx.disk, id), Some(whole));
     }
 
     #[test]

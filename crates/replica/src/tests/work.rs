@@ -207,3 +207,23 @@ fn a_search_that_comes_while_the_log_is_being_read_for_its_phone_is_answered_by_
     let Reply::Found(found) = bed.ask(1, Request::Search(search)) else { panic!("not a search's reply") };
     assert_eq!(found.coverage.scope, Scope::AllArrived);
 }
+
+#[test]
+fn a_truck_reads_its_log_for_a_stale_phone_in_short_steps() {
+    use crate::link::message::{RefreshRequest, SyncMessage};
+    let (mut bed, truck, phone) = (Testbed::new(&[Shelter, Truck, Handheld]), 1, 2);
+    bed.create(phone, json!({"name": "Ana Ruiz"}));
+    bed.meet(phone, DESK);
+    let stale = bed.devices[phone].cache.subscription();
+    fill_in_forms(&mut bed, DESK, 600);
+    bed.meet(truck, DESK);
+    let contact = bed.connect(phone, truck);
+    bed.run(contact, Millis::seconds(30), |_| false);
+    take_work(&bed);
+    let request = RefreshRequest { cache: stale, contents: None, tail: None, is_carrying_on: false };
+    bed.devices[phone].send(contact.0[0].1, SyncMessage::Stale(Box::new(request)));
+    bed.run(contact, Millis::seconds(10), |_| false);
+    let work = bed.work(truck);
+    assert!(work.all[Work::Coded] >= 600, "the truck has not read its log: {}", work.all);
+    assert!(work.worst.work.cost() * 3 < work.all.cost(), "the worst step: {}, of {}", work.worst, work.all);
+}

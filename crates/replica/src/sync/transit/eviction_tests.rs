@@ -274,3 +274,20 @@ fn in_one_district_only_a_custodied_segment_is_kept_in_memory() {
     assert!(carrier.offer_segment(body_range(1).span));
     assert!(!carrier.offer_segment(body_range(2).span), "a restart would drop it before it is custodied");
 }
+
+#[test]
+#[should_panic(expected = "it was only in memory")]
+fn known_bug_a_custodied_segment_that_is_larger_than_the_disks_room_outlasts_a_restart() {
+    let (mut carrier, log) = (Carrier::among(3), Log::default());
+    carrier.transit.allow_in_memory(1000);
+    SHELTERS.into_iter().for_each(|shelter| carrier.hear_receipt(shelter, body_range(1)));
+    carrier.transit.needs.note_stall(Millis(0));
+    let (span, source, nothing) = (body_range(1).span, carrier.id(PHONE), VersionVector::default());
+    carrier.transit.needs.note_contact((DeviceId(99), Role::Shelter), nothing.clone(), Vec::new(), &log, Millis(0));
+    let elsewhere = Elsewhere::new(carrier.id(0), &carrier.membership, &carrier.gossip, &nothing);
+    assert!(carrier.transit.put_segment(&mut carrier.cx, (span, &[0xff; 500]), source, &elsewhere, ROOM));
+    carrier.transit.trim(&mut *carrier.cx.disk, &log, ROOM.total);
+    assert!(carrier.transit.segment(&*carrier.cx.disk, span).is_some());
+    let restarted = Transit::open(&*carrier.cx.disk, Millis(0));
+    assert!(restarted.segment(&*carrier.cx.disk, span).is_some(), "it was only in memory");
+}
