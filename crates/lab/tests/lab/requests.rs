@@ -261,7 +261,10 @@ fn a_full_phone_with_no_copy_builds_on_its_own_stocktake() {
         panic!("it has a copy")
     };
     assert_eq!(own_edits.unwrap().set["cots"], 150);
-    let fields = [("text".into(), json!("words ".repeat(5000)))].into();
+    // A text that compressed well would take thousands of writes to fill the phone, and hours to hand in.
+    let random = std::iter::successors(Some(1_u32), |n| Some(n.wrapping_mul(1_664_525).wrapping_add(1_013_904_223)));
+    let text = String::from_iter(random.map(|n| char::from(b'(' + ((n >> 16) % 52) as u8)).take(30_000));
+    let fields = [("text".into(), json!(text))].into();
     let filler = Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None });
     while valley.ask("h3", filler.clone()).is_ok() {}
     valley.edit("h3", hall, json!({"add": {"cots": -5}})).unwrap();

@@ -16,7 +16,7 @@ repeat 40
 create h2 g$ sighting status=seen text=~15000
 wait 2s
 end
-repeat 8
+repeat 6
 create h2 k$ sighting status=seen text=~1500
 wait 2s
 end
