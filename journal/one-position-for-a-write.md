@@ -56,6 +56,10 @@ In `--migrate`, the largest source was phones that are their own hubs for 45 sec
 | --- | --- | --- | --- | --- | --- |
 | Before | 263,714 | 2,146, 808 | 1.162 | 40.8 | 59,622 |
 | All the changes | 211,825 | 1,421, 350 | 1.075 | 20.8 | 15,512 |
+| The same, but the hub that a writer has left places at once too | 218,801 | Not counted | 1.075 | 23.0 | 17,217 |
+
+We feared that one placer would delay the waiting writes, since a carrier often has their past first. The last row tests that, and is no better: the bytes cost more than the head start gains.
+These runs were made before the change under "What failed".
 
 ## Options that were not built
 
