@@ -427,7 +427,9 @@ impl Replica {
         holders.extend(
             self.hub.members_holding(&self.membership, body_range).chain(self.body_store.handed_to(lane, position)),
         );
-        if !has_body {
+        // A keeper's vector also counts cores, which are not whole. Only this hub's own entries are sure to have gone whole.
+        let went_whole = !self.membership.is_divided() || position.stream == self.stream || self.log.is_loose(position);
+        if !has_body && went_whole {
             let has_it =
                 |id: &&LinkId| self.exchanges.get(id).is_some_and(|keeper| keeper.confirmed.has(body_range.span));
             holders.extend(self.hub.keepers.iter().filter(has_it).map(|id| self.hub.members[id].device));
