@@ -18,6 +18,7 @@ use floodline_record::{DeviceId, UpdateId};
 use super::turns::FEW_WRITES;
 use super::waiting::list_kept;
 use super::{Hub, Waiting};
+use crate::LinkId;
 use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::context::Context;
 use crate::custody::holdings::Lane;
@@ -28,10 +29,7 @@ use crate::storage::budget::{Budget, Use};
 use crate::storage::rows::encode;
 use crate::timers::Timer;
 use crate::version::{Position, Span};
-use crate::{LinkId, Millis};
 
-/// Bounds the waiting writes that are read and written again for one segment in one step.
-const MAX_REWRITTEN_BYTES: u64 = 2 << 20;
 /// Bounds a hub's memory of what one member has brought.
 const MAX_BROUGHT: usize = 1 << 17;
 
@@ -98,13 +96,12 @@ impl Waiting {
     /// The waiting writes that a segment or a core has, and that need no other position.
     pub(super) fn find_in(
         &mut self,
-        (disk, now): (&dyn Disk, Millis),
-        budget: Budget,
+        disk: &dyn Disk,
         membership: &Membership,
         segment: &Segment,
         is_left_there: impl Fn(UpdateId, Position) -> bool,
     ) -> Vec<(Position, Handed)> {
-        let (stream, mut found, mut bytes) = (segment.span.stream, Vec::new(), 0);
+        let (stream, mut found) = (segment.span.stream, Vec::new());
         // Receipts for a position in a forked stream may be for another write.
         let is_sound = (segment.cut.is_empty() || segment.is_core()) && !membership.forked.contains(&stream);
         let is_backlog = self.len() > FEW_WRITES;
@@ -113,19 +110,11 @@ impl Waiting {
             // A core earns no receipts. A camp's few writes are quicker placed than its receipts are sent for.
             let takes_core = || !self.is_due(id) && (is_backlog || self.is_carried(id));
             let is_open = if segment.cut.is_empty() { self.has(id) } else { self.has_unplaced(id) && takes_core() };
-            if !is_open || (self.is_from_its_writer(id) && !is_left_there(id, position)) {
-                continue;
-            }
-            // Each row is written again, and a commit needs room for both copies.
-            if bytes >= budget.movable_bytes() && (bytes >= MAX_REWRITTEN_BYTES || !budget.fits(Use::Spare, bytes)) {
-                self.look_up_later(id, now);
-                continue;
-            }
-            match self.load(disk, id) {
-                Some(handed) if update.is_copy_of(&handed.write.update) => {
-                    bytes += handed.write.bytes();
-                    found.push((position, handed));
-                }
+            match (is_open && (!self.is_from_its_writer(id) || is_left_there(id, position)))
+                .then(|| self.load(disk, id))
+                .flatten()
+            {
+                Some(handed) if update.is_copy_of(&handed.write.update) => found.push((position, handed)),
                 // Its writer has signed two updates with one id, and only a position for each can show that.
                 Some(_) if self.has_unplaced(id) => self.make_due(id),
                 _ => {}
@@ -182,6 +171,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+    use crate::Millis;
     use crate::hub::turns::{DEFERRALS_END_EVERY, LONG_DEFERRAL, ROUND_TRIP};
     use crate::link::LOCAL;
     use crate::link::message::SyncMessage;

@@ -78,16 +78,3 @@ fn a_holder_places_a_backlog_that_a_core_shows_if_no_receipts_ever_come() {
     bed.skip(LONG_DEFERRAL.1 - LONG_DEFERRAL.0 + Millis::hours(3));
     assert_eq!(count_placed(&bed, HOLDER), BACKLOG);
 }
-
-#[test]
-fn a_holder_with_little_room_notes_a_backlogs_positions_over_several_commits() {
-    let (mut bed, _) = holding_a_backlog();
-    [WRITER, ABROAD[0]].into_iter().for_each(|stop| bed.meet(TRUCK_ABROAD, stop));
-    bed.meet(TRUNK, ABROAD[0]);
-    bed.shrink_disk(HOLDER, 500_000, 35);
-    bed.meet(TRUNK, HOLDER);
-    let noted = |bed: &Testbed| bed.devices[HOLDER].waiting.placed().count();
-    assert!((1..BACKLOG).contains(&noted(&bed)), "{} were rewritten at once", noted(&bed));
-    bed.skip(Millis::hours(3));
-    assert_eq!((noted(&bed), count_placed(&bed, HOLDER)), (BACKLOG, 0));
-}

@@ -610,9 +610,8 @@ impl Replica {
             Some(writer) => segment.cut.is_empty() || self.hub.ledger.has(writer, id, position),
             None => true,
         };
+        let found = self.waiting.find_in(&*self.cx.disk, &self.membership, segment, is_left_there);
         let (budget, logged) = (self.budget(), (&*self.log, &self.membership));
-        let found =
-            self.waiting.find_in((&*self.cx.disk, self.cx.now), budget, &self.membership, segment, is_left_there);
         let stored = self.waiting.store(&mut self.cx, logged, &mut self.body_store, budget, segment, &found);
         let mut kept = Vec::new();
         for (position, handed) in found {
@@ -685,7 +684,7 @@ mod tests {
         let shown = Vec::from_iter((0..count).map(|_| write(&mut bed)));
         bed.meet(truck, writer);
         let stuck = Vec::from_iter((0..=count).map(|_| write(&mut bed)));
-        let (first_shown, budget) = (shown[0].write.update.id, bed.devices[truck].budget());
+        let first_shown = shown[0].write.update.id;
         let Replica { waiting, cx, log, membership, .. } = &mut bed.devices[truck];
         for handed in shown.into_iter().chain(stuck.into_iter().skip(1)) {
             let id = handed.write.update.id;
@@ -709,7 +708,7 @@ mod tests {
         waiting.writes.looks.take();
         assert_eq!(waiting.first_ready(log, |id, wait| intake::has_past_of(log, id, wait)), None);
         let for_an_entry = waiting.writes.looks.take();
-        assert!(waiting.find_in((&*cx.disk, cx.now), budget, membership, &segment, |_, _| true).is_empty());
+        assert!(waiting.find_in(&*cx.disk, membership, &segment, |_, _| true).is_empty());
         let for_a_core = waiting.writes.looks.take();
         assert_eq!(waiting.to_be_carried(waiting.count_taken() - 1, true, true, cx.elapsed()).count(), 1);
         let for_an_arrival = waiting.writes.looks.take();

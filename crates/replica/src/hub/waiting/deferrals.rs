@@ -8,7 +8,7 @@ use super::{Wait, Waiting};
 use crate::Millis;
 use crate::context::Context;
 use crate::custody::COPIES;
-use crate::hub::turns::{HeldWrite, ROUND_TRIP, Source, turn_of};
+use crate::hub::turns::{HeldWrite, Source, turn_of};
 use crate::log::{Handed, Log};
 use crate::timers::Timer;
 
@@ -46,13 +46,6 @@ impl Waiting {
         self.writes.change(id, |wait| wait.deferred_until = Some(until));
         self.unlocated.insert(id);
         self.has_gained = true;
-    }
-
-    /// The log has this write, and the next tidying is to find its position.
-    pub(in crate::hub) fn look_up_later(&mut self, id: UpdateId, now: Millis) {
-        if self.has_unplaced(id) {
-            self.defer(id, now + ROUND_TRIP);
-        }
     }
 
     /// Whether a write that another device should place may be placed here all the same, as one of a few.
