@@ -28,8 +28,6 @@ use crate::{LinkId, Millis, Replica};
 
 /// One pass can bring more records than a handheld has room for, and a family may not be back for a day or two.
 pub(super) const OUTLASTS_NEWS_FOR: Millis = Millis::hours(72);
-/// The size at which a body is offered before it has been compressed.
-const TYPICAL_BODY_BYTES: u32 = 1500;
 
 /// A destroyed device never takes its asks down, so a lost one is answered only if it has spoken since the ruling.
 pub(super) fn is_worth_answering(gossip: &GossipState, membership: &Membership, asker: DeviceId) -> bool {
@@ -37,19 +35,14 @@ pub(super) fn is_worth_answering(gossip: &GossipState, membership: &Membership, 
     !membership.is_lost(asker) || is_found()
 }
 
-fn asks_for(asks: &Asks, asker: DeviceId, load: Load) -> bool {
-    match load {
-        Load::Body(id) => asks.bodies.contains(&id),
-        Load::Report(inquirer, number) => inquirer == asker && asks.inquiries.contains_key(&number),
-        Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Annex(_) | Load::Bundle(_) | Load::Pushed(_) => {
-            false
-        }
-        Load::Addendum(_) | Load::Short(_) => false,
-    }
-}
-
 fn askers(gossip: &GossipState, load: Load) -> impl Iterator<Item = DeviceId> {
-    gossip.asks().iter().filter(move |&(&asker, asks)| asks_for(asks, asker, load)).map(|(&asker, _)| asker)
+    let is_open = |asker, number| gossip.asks().get(&asker).is_some_and(|asks| asks.inquiries.contains_key(&number));
+    let (of_body, inquirer) = match load {
+        Load::Body(id) => (Some(gossip.askers_of(id)), None),
+        Load::Report(asker, number) => (None, is_open(asker, number).then_some(asker)),
+        _ => (None, None),
+    };
+    of_body.into_iter().flatten().chain(inquirer)
 }
 
 pub(crate) fn is_asked_for(gossip: &GossipState, load: Load) -> bool {
@@ -67,7 +60,7 @@ fn is_genuine(held: BodyReader, fetch_requests: &FetchRequests, load: Load, row:
     // A relay has not asked for the body, but its log may have the summary. In a divided fleet the body has a proof.
     let mut digest = wanted;
     if digest.is_none() && !held.membership.is_divided() {
-        held.log.visit_originals(held.disk, [id].into(), |_, update| digest = update.body);
+        digest = held.log.digest_of(held.disk, id);
     }
     Ok(sent.verify(held.disk, held.log, held.membership, id, digest).is_some())
 }
@@ -102,19 +95,17 @@ impl Replica {
         let (mut offers, mut unreported) = (Vec::new(), Vec::new());
         for (&asker, asks) in askers.filter(|&(&asker, _)| is_worth_answering(&self.gossip, &self.membership, asker)) {
             let terms = self.gossip.terms_of_asks(asker);
-            let is_open = |&(index, body): &(usize, UpdateId)| {
+            let is_open = |&(index, body, _): &(usize, UpdateId, u32)| {
                 let has_it = || terms.is_unhurried(index) && self.peer_copies.has(peer.device, Load::Body(body));
                 asker == peer.device || (terms.body_reaches(index, peer.district) && !has_it())
             };
-            let bodies = self.answerable.found(asker).filter(is_open).filter_map(|(index, id)| {
-                let held = || self.body_store.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
-                let bytes = self.answers.bytes_to_send(Load::Body(id)).or_else(held)?;
+            let bodies = self.answerable.found(asker).filter(is_open).map(|(index, id, bytes)| {
                 let urgency = match self.pushes.serves_askers(&self.gossip, &self.membership, id, peer.device) {
                     true => Urgency::Race,
                     false if terms.is_unhurried(index) => Urgency::Completion,
                     false => Urgency::Asked,
                 };
-                Some(Offer::new(urgency, Load::Body(id), bytes))
+                Offer::new(urgency, Load::Body(id), bytes)
             });
             let mut bodies = Vec::from_iter(bodies);
             bodies.sort_by_key(|offer| offer.urgency == Urgency::Completion);
@@ -299,10 +290,12 @@ impl Replica {
         self.fetch_requests.shared.retain(|load| self.answers.has(*load));
         let mut loads = Vec::new();
         for (&asker, asks) in self.gossip.asks().iter().filter(|&(&asker, _)| asker != self.me.device) {
-            let alike = asks.inquiries.iter().filter(|(_, inquiry)| self.fetch_requests.overlaps(inquiry));
-            loads.extend(alike.map(|(&number, _)| Load::Report(asker, number)));
+            for (&number, inquiry) in &asks.inquiries {
+                let load = Load::Report(asker, number);
+                let is_new = self.answers.has(load) && !self.fetch_requests.shared.contains(&load);
+                loads.extend((is_new && self.fetch_requests.overlaps(inquiry)).then_some(load));
+            }
         }
-        loads.retain(|load| self.answers.has(*load) && !self.fetch_requests.shared.contains(load));
         for load in loads {
             if let Some(report) = self
                 .answers

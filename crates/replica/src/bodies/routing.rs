@@ -20,6 +20,7 @@ use super::offer_queue::Relation;
 use crate::bodies::score::Reach;
 use crate::camp::election::Duty;
 use crate::custody::backing::Backing;
+use crate::custody::headcount::Headcount;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
 use crate::custody::{COPIES, Holders};
 use crate::gossip::state::GossipState;
@@ -100,7 +101,8 @@ fn receipts_at<'a>(gossip: &'a GossipState, membership: &Membership, sites: BTre
 
 /// Whether a bundle that is meant for every shelter has had time to reach some sites, and has not reached them all.
 fn is_due_at(now: Millis, sites: &[Vec<&Holdings>], body_range: BodyRange, manifest: &Manifest) -> bool {
-    now - manifest.arrived >= RESTLESS && sites.iter().any(|receipts| !receipts.iter().any(|it| it.covers(body_range)))
+    Millis::hours(manifest.age(now).into()) >= RESTLESS
+        && sites.iter().any(|receipts| !receipts.iter().any(|it| it.covers(body_range)))
 }
 
 fn case<'a>(
@@ -299,6 +301,8 @@ impl Replica {
         let Some(peer) = self.links.peer(id) else { return Vec::new() };
         let mut queue = self.exchanges.offer_queue(id).map(std::mem::take).unwrap_or_default();
         let (theirs, mut lasting) = (self.gossip.holdings().get(&peer.device), Vec::new());
+        let members = Headcount::new(|stream| self.hub.members_receipts(&self.membership, stream));
+        let peers_receipt = Headcount::new(|_| theirs);
         // Weighing a bundle is slow, and a shelter may hold ten thousand that are not yet lasting.
         let only_keeps = self.hub.is_keeper(id) && !self.hub.is_carrier(id) && peer.role == Role::Handheld;
         // Among few shelters a walker may stay too full to be a keeper for good. It then carries bundles in transit.
@@ -320,10 +324,7 @@ impl Replica {
         let is_walker = self.hub.is_walker(id);
         let may_want = |body_range, manifest: &Manifest| !only_reads || (is_walker && is_adrift(body_range, manifest));
         let is_open = |body_range: BodyRange, manifest: &Manifest| {
-            let is_its_business = || {
-                manifest.provenance == Provenance::Native
-                    && 1 + self.hub.members_holding(&self.membership, body_range).count() < COPIES
-            };
+            let is_its_business = || manifest.provenance == Provenance::Native && 1 + members.of(body_range) < COPIES;
             // A camp that cannot make three copies takes the help of any vehicle.
             let lacks_copies =
                 || is_its_business() && !self.gossip.holders_of(&self.membership, body_range).is_custodied();
@@ -365,18 +366,14 @@ impl Replica {
             is_carrier: self.hub.is_carrier(id),
             departures: self.hub.departures(),
         };
-        for (body_range, manifest) in
-            queue.take_outdated(&self.body_store, relation).filter(|&(at, it)| may_want(at, it))
-        {
+        let outdated = queue.take_outdated(&self.body_store, relation).take_while(|_| !only_reads || is_walker);
+        for (body_range, manifest) in outdated.filter(|&(at, it)| may_want(at, it)) {
             let known_lasting = body_range.lane == Lane::Remains || (manifest.is_lasting && !firms_up);
             let spreads = manifest.spreads(body_range)
                 && (peer.role != Role::Handheld || is_due_at(self.cx.now, &bridged, body_range, manifest));
             let spreads = wants_everything || (spreads && self.districts.spreads_to(peer, manifest));
             // The cheapest tests come first, since most of a backlog fails one of them.
-            if (known_lasting && !spreads)
-                || theirs.is_some_and(|theirs| theirs.covers(body_range))
-                || !is_open(body_range, manifest)
-            {
+            if (known_lasting && !spreads) || peers_receipt.of(body_range) > 0 || !is_open(body_range, manifest) {
                 continue;
             }
             let case = (!known_lasting).then(|| {
@@ -407,7 +404,7 @@ impl Replica {
                     let next_door =
                         (wants_everything || (spreads && peer.bond == Bond::Camp)).then_some(Urgency::Spread);
                     // A member counts only itself: its hub declines what the camp has enough of.
-                    let in_camp = 1 + self.hub.members_holding(&self.membership, body_range).count();
+                    let in_camp = 1 + members.of(body_range);
                     let urgency = encounter.urgency(&case, in_camp, self.body_store.is_set_back(manifest));
                     let urgency = match urgency.or(next_door) {
                         // A busy phone has no room for spare copies, but keeps some for what is passing through.
@@ -421,18 +418,18 @@ impl Replica {
                 _ => {
                     lasting.push(body_range);
                     let is_frail = case.is_some_and(|case| firms_up && !case.holders.relieve(Role::Drone));
-                    // Age brings a light bundle forward, but a handheld's little room is first for what is not lasting.
-                    let ages = is_light(body_range, manifest.bytes) && peer.role != Role::Handheld;
-                    // Next it is for what the handheld has not had yet. The rest may only be waiting for their receipts.
+                    // A handheld's little room is for what it has not had yet. The rest may only be waiting for their receipts.
                     let is_untried = peer.role == Role::Handheld && !manifest.handed_to.contains(&peer.device);
-                    let age = if ages { manifest.age(self.cx.now) } else { is_untried.into() };
+                    // Age brings a light bundle forward.
+                    let ages = is_light(body_range, manifest.bytes) && (peer.role != Role::Handheld || is_untried);
+                    let age = if ages { manifest.age(self.cx.now).max(is_untried.into()) } else { is_untried.into() };
                     ((spreads || is_frail).then_some(Urgency::Spread), age)
                 }
             };
             if let Some(urgency) = urgency {
                 // Only among few shelters can a carrier need to count on phones.
                 let is_holder = self.membership.has_few_shelters() && self.log.retains(body_range.span);
-                let others = || self.hub.members_holding(&self.membership, body_range).take(COPIES).count();
+                let others = || members.of(body_range).min(COPIES);
                 let copies = if is_holder { 1 + others() as u8 } else { 0 };
                 queue.insert(
                     body_range,
@@ -484,7 +481,6 @@ impl Replica {
             self.body_store.bundles.entry(body_range).and_modify(|manifest| manifest.is_lasting = true);
         }
         offers.sort_by_key(|offer| (offer.rank(), Reverse(offer.age)));
-        super::first_copies::put_ahead(&mut offers, |offer| offer, std::iter::empty());
         offers
     }
 

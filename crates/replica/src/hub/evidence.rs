@@ -7,11 +7,13 @@ use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, RecordId, UpdateId};
 
+use super::other_positions::{Unproved, samples};
+use super::turns::turn_of;
 use crate::bodies::BodyStore;
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
 use crate::custody::{COPIES, Holders, Receipt, Standing};
-use crate::districts::Districts;
+use crate::districts::{Districts, Surroundings};
 use crate::gossip::state::{GossipState, Topic};
 use crate::hub::{Hub, signer};
 use crate::link::fault::Fault;
@@ -94,6 +96,10 @@ impl Ledger {
         spans
     }
 
+    pub fn has(&self, writer: LinkId, id: UpdateId, position: Position) -> bool {
+        Lane::BOTH.into_iter().any(|lane| self.awaited.get(&(lane, position, writer)).is_some_and(|it| it.0 == id))
+    }
+
     pub fn awaited(&self) -> impl Iterator<Item = BodyRange> {
         self.awaited.keys().map(|&(lane, position, _)| BodyRange { lane, span: position.into() })
     }
@@ -162,6 +168,30 @@ impl Hub {
         receipts.map(|receipt| receipt.holder).filter(|&holder| !membership.is_lost(holder))
     }
 
+    /// The receipts that [`Self::members_holding`] counts.
+    pub(crate) fn members_receipts(&self, membership: &Membership, stream: Stream) -> Vec<&Holdings> {
+        let receipts = self.ledger.receipts_for(stream).filter(|receipt| !membership.is_lost(receipt.holder));
+        receipts.map(|receipt| &receipt.holdings).collect()
+    }
+
+    /// A device that is here speaks for itself: a notice may be from before it lost its disk.
+    fn is_here(&self, me: DeviceId, device: DeviceId) -> bool {
+        device == me || self.keepers.iter().any(|id| self.members[id].device == device)
+    }
+
+    /// This device's `own` hold, the receipts for a stream that this hub has been given, and those `notices` that count.
+    fn pledges_with<'a>(
+        &'a self,
+        own @ (me, _): (DeviceId, &'a Holdings),
+        stream: Stream,
+        notices: impl IntoIterator<Item = (DeviceId, &'a Holdings)>,
+    ) -> impl Iterator<Item = (DeviceId, &'a Holdings)> {
+        let receipts = self.ledger.receipts.get(&stream).into_iter().flatten();
+        let here = receipts.map(|(&device, receipt)| (device, &receipt.holdings)).chain([own]);
+        let afar = self.far_receipts.of(stream).map(|receipt| (receipt.holder, &receipt.holdings));
+        here.chain(notices.into_iter().chain(afar).filter(move |&(device, _)| !self.is_here(me, device)))
+    }
+
     pub(crate) fn doubts(&mut self) -> &mut Doubts {
         &mut self.ledger.doubts
     }
@@ -209,7 +239,7 @@ impl Hub {
                 writes.remove(id);
             }
         }
-        log.positions_of(disk, &writes, |_| true).into_iter().map(|(id, _, position)| (position, id)).collect()
+        log.positions_of(disk, &writes).into_iter().map(|(id, _, position)| (position, id)).collect()
     }
 
     /// A writer remembers one position for a write, and its third holder may have it only at another.
@@ -346,25 +376,16 @@ impl Hub {
 impl Replica {
     /// Everything that speaks of a stream: this device's own hold, its keepers' receipts, and the gossip state.
     pub(crate) fn pledges(&self, stream: Stream) -> impl Iterator<Item = (DeviceId, &Holdings)> {
-        let receipts = self.hub.ledger.receipts.get(&stream).into_iter().flatten();
-        // A device that is here speaks for itself: a notice may be from before it lost its disk.
-        let is_here = move |device| {
-            device == self.me.device || self.hub.keepers.iter().any(|id| self.hub.members[id].device == device)
-        };
-        let notices =
-            self.gossip.holdings().iter().filter(move |&(&device, held)| held.has_any_of(stream) && !is_here(device));
-        let here = receipts
-            .map(|(&device, receipt)| (device, &receipt.holdings))
-            .chain([(self.me.device, self.body_store.held())]);
-        let afar = self.hub.far_receipts.of(stream).filter(move |receipt| !is_here(receipt.holder));
-        here.chain(notices.map(|(&device, holdings)| (device, holdings)))
-            .chain(afar.map(|receipt| (receipt.holder, &receipt.holdings)))
+        let notices = self.gossip.holdings().iter().map(|(&device, holdings)| (device, holdings));
+        let notices = notices.filter(move |(_, held)| held.has_any_of(stream));
+        self.hub.pledges_with((self.me.device, self.body_store.held()), stream, notices)
     }
 
     /// Who holds a position, and the last position up to which it is the same devices.
     pub(crate) fn holders_at(&self, lane: Lane, position: Position) -> (Holders<'_>, u32) {
-        let (body_range, mut until, mut devices) = (BodyRange { lane, span: position.into() }, u32::MAX, Vec::new());
-        for (device, holdings) in self.pledges(position.stream) {
+        let (me, body_range) = (self.me.device, BodyRange { lane, span: position.into() });
+        let (mut devices, mut until) = self.gossip.holders_at(lane, position, |device| !self.hub.is_here(me, device));
+        for (device, holdings) in self.hub.pledges_with((me, self.body_store.held()), position.stream, []) {
             until = until.min(holdings.alike_until(body_range));
             devices.extend(holdings.covers(body_range).then_some(device));
         }
@@ -467,6 +488,31 @@ impl Replica {
             self.cx.timers.set(Timer::Roundup, self.cx.now + ROUNDUP_DELAY);
         }
         let is_from_afar = |key: &&Key| self.membership.camp_of(key.1.stream.0.device) != self.me.camp;
+        if self.membership.is_divided() {
+            // A hub of this camp that has vanished has taken its writes nowhere. A phone that is alone may have left it.
+            let is_elsewhere = |key: &&Key| {
+                let (placer, (id, told)) = (key.1.stream.0.device, ledger.awaited[*key]);
+                let has_left_here = told > Standing::Saved && self.log.heads().has(id);
+                (is_from_afar(key) || !self.hub.has_members())
+                    && (placer != self.me.device || has_left_here)
+                    && !self.membership.is_lost(placer)
+            };
+            let unproved = unheld.iter().filter(is_elsewhere).map(|&key @ (lane, position, link)| {
+                let (id, told) = ledger.awaited[&key];
+                let standing = (self.hub.link_to(id.writer.device) == Some(link)).then_some(told);
+                (key, Unproved { position, lane, standing, is_shown: self.log.heads().has(id) })
+            });
+            let unproved = Vec::from_iter(unproved);
+            let left = self.entrusted.other_positions.review(&mut self.cx, turn_of(self.me.device), unproved);
+            left.iter().for_each(|(key, _)| _ = unheld.remove(key));
+            let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
+            self.scoping.await_receipts(&mut self.cx, around, &self.gossip, samples(left.iter().map(|(_, it)| it)));
+            // This device's own copy is the one to place, and it does not ask its members for theirs.
+            unheld.retain(|key @ &(.., link)| {
+                let id = ledger.awaited[key].0;
+                link == LOCAL || !self.waiting.has(id) || self.hub.link_to(id.writer.device) == Some(link)
+            });
+        }
         let brought = Vec::from_iter(unheld.iter().filter(is_from_afar).map(|key| (key.2, ledger.awaited[key].0)));
         let unheld = ledger.held_at_no_position(&unheld);
         brought.into_iter().for_each(|(member, write)| self.hub.note_brought(member, write));

@@ -15,6 +15,7 @@ pub(crate) mod intake;
 mod keepers;
 mod last_copies;
 mod lost_spans;
+mod other_positions;
 mod own_bodies;
 mod own_receipts;
 mod parts;
@@ -27,6 +28,9 @@ mod runs;
 mod scaling_tests;
 mod second_holders;
 pub(crate) mod subscription;
+#[cfg(test)]
+mod turn_tests;
+mod turns;
 mod unshown;
 mod waiting;
 mod watchers;
@@ -253,7 +257,7 @@ impl Hub {
 impl Replica {
     pub(crate) fn took_office(&mut self) {
         if self.me.role == Role::Handheld {
-            self.waiting.defer_strays(&self.membership, self.me.device, self.cx.now);
+            self.waiting.defer_strays(&self.cx, &self.membership, self.me.device);
         }
         self.hand_in();
         self.ask_again();
@@ -285,6 +289,7 @@ impl Replica {
         for (write, _) in Vec::from_iter(self.waiting.unplaced_from(device)).into_iter().rev() {
             self.links.send(&mut self.cx, id, ToMember::Taken(write, None));
         }
+        self.waiting.note_writer_here(&mut self.cx, device);
         if walker {
             self.scores.learn(&reach, self.cx.now);
         }
@@ -384,6 +389,8 @@ impl Replica {
             (self.membership.is_divided() && !self.log.retains(position.into()))
                 || self.log.cuts().is_of_editions(position.stream)
                 || BodyRange::both(position).iter().any(|&it| self.gossip.holders_of(&self.membership, it).has_firm())
+                // Its members have their own writes still, and would hand them to its successor.
+                || (position.stream == self.stream && self.outbox.are_copied_through(&*self.cx.disk, position))
         };
         for (id, message) in self.hub.take_releasable(self.me.role, &self.log, &self.exchanges, is_pledged_elsewhere) {
             if let Err(fault) = self.hub.deliver(&mut self.cx, &mut self.links, id, message) {

@@ -33,7 +33,45 @@ impl Watching<'_> {
         if !is_level || self.subscribed_to != Some((hub.device, member.subscribed_with)) {
             return None;
         }
+        // The answer stands until the cache keeps other records, or the hub drops one of this member's watches.
+        let (watchers, checked_against) = (&hub.as_hub.watchers, &self.cache.found_watched);
+        if checked_against.get() == Some(hub.device) && watchers.found_watched.borrow().contains(&link) {
+            return None;
+        }
         let is_exact = |id| matches!(self.cache.pinning(id), Some(Pinning::Exact | Pinning::Lent));
-        self.cache.with_leases().take(most).find(|&id| !hub.as_hub.watchers.contains(&(id, link)) && is_exact(id))
+        let unwatched = self.cache.with_leases().take(most).find(|&id| !watchers.contains(&(id, link)) && is_exact(id));
+        checked_against.set(unwatched.is_none().then_some(hub.device));
+        watchers.found_watched.borrow_mut().insert(link);
+        unwatched
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use floodline_record::Record;
+    use serde_json::json;
+
+    use super::*;
+    use crate::Millis;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_cache_that_was_found_to_be_watched_is_compared_again_when_either_side_changes() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        bed.gather();
+        let own = bed.create(1, json!({"name": "Ana Ruiz"}));
+        bed.wait(Millis::minutes(2));
+        let unwatched = |bed: &Testbed| bed.devices[1].watching().find_unwatched(&bed.devices[0].watching(), 9);
+        let link = bed.devices[0].hub.link_to(own.writer.device).unwrap();
+        assert_eq!(unwatched(&bed), None);
+        bed.devices[0].hub.watchers.remove(&(own, link));
+        assert_eq!([unwatched(&bed), unwatched(&bed)], [Some(own); 2]);
+        bed.devices[0].hub.watchers.insert((own, link));
+        assert_eq!(unwatched(&bed), None);
+
+        let (phone, other) = (&mut bed.devices[1], RecordId { seq: own.seq + 1, ..own });
+        phone.cache.keep(&mut *phone.cx.disk, other, Pinning::Exact, &Record::default());
+        assert_eq!(unwatched(&bed), Some(other));
     }
 }

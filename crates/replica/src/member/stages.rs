@@ -10,6 +10,7 @@ use super::{Cache, Outbox, ReleasedSubjects};
 use crate::context::Context;
 use crate::custody::anchor::Anchors;
 use crate::custody::holdings::BodyRange;
+use crate::custody::release::{Grounds, permit};
 use crate::custody::{COPIES, Holders, Standing, is_bar_lowered};
 use crate::gossip::state::Content;
 use crate::link::fault::Fault;
@@ -56,8 +57,16 @@ impl Replica {
         let keeps_own_copies = self.has_cache() && self.room == Room::Ample && is_bar_lowered(&self.membership);
         let furthest = if keeps_own_copies { Standing::Lasting } else { Standing::Settled };
         // One write's mark may rest on the one before.
-        evidence.writes.sort_by_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
+        evidence.writes.sort_by_cached_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
         for (id, position) in evidence.writes {
+            if self.membership.is_divided() {
+                self.waiting.release_settled(&mut *self.cx.disk, (id, position), |body_range| {
+                    let holders = pledges.iter().filter(|(it, held)| *it != self.me.device && held.covers(body_range));
+                    let (holders, membership) = (&Vec::from_iter(holders.map(|&(holder, _)| holder)), &self.membership);
+                    let standing = Holders::new(membership, holders.iter().copied()).standing();
+                    (standing, permit(id, Grounds::Carried { membership, carrier: self.me.device, holders }))
+                });
+            }
             let Some(body_range) = self.outbox.get(id).map(|own| BodyRange { lane: own.lane, span: position.into() })
             else {
                 continue;
@@ -151,7 +160,8 @@ impl Replica {
             // A record that has been released is at most leased, and its texts went with the release.
             let is_kept = if self.has_cache() { self.cache.owns(record) } else { !is_held };
             if let Some(body) = body.filter(|_| is_kept && needed()) {
-                Cache::put_body(&mut *self.cx.disk, record, update.id, &body);
+                let put = if self.outbox.has_compressed() { Cache::put_compressed_body } else { Cache::put_body };
+                put(&mut *self.cx.disk, record, update.id, &body);
             }
         }
         if !self.has_cache() {

@@ -100,7 +100,7 @@ impl Exchanges {
 pub(super) fn answer_unplaced(
     cx: &mut Context,
     log: &IndexedLog,
-    waiting: &Waiting,
+    waiting: &mut Waiting,
     room: Room,
     links: &mut Links,
     id: LinkId,
@@ -109,6 +109,7 @@ pub(super) fn answer_unplaced(
     let mut writes = listed.ids();
     writes.retain(|&write| !log.heads().has(write) && !waiting.has_unplaced(write));
     if !writes.is_empty() && room != Room::Full {
+        waiting.turns.expect_copies(writes.len(), cx.now);
         links.send(cx, id, SyncMessage::WillCarry(IdRuns::of(&writes)));
     }
 }
