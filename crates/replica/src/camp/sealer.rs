@@ -25,7 +25,7 @@ use crate::workers::{Job, Pace};
 /// This much is sealed at once. That takes about ten milliseconds, and frees room that a small disk cannot wait for.
 const QUICK: Size = Size { loose_bytes: 128 << 10, coded_bytes: 64 << 10 };
 /// A contact is kept waiting for about one ordinary seal at most.
-const MOST_BEFORE_A_CONTACT: Size = Size { loose_bytes: 3 << 20, coded_bytes: 512 << 10 };
+const MOST_BEFORE_A_CONTACT: Size = Size { loose_bytes: 3 << 20, coded_bytes: 1 << 20 };
 const ENTRIES_LOADED_A_STEP: usize = 512;
 /// If entries come faster than they are sealed, they are held up once they take this part of the disk.
 const SHARE_OF_DISK: u64 = 8;
