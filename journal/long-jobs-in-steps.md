@@ -19,7 +19,7 @@ Three seals are still finished at once: one of up to 128 KB that is quick to cod
 | Cut segments with fewer trials | Coding once would take a fifth of the time, but keepers of 0.3.0 would then make other bytes |
 | Tell the keepers only when the seal is stored | A keeper on a fast link would reach its own limit first, and cut other segments |
 | Let a contact go on during its seal, and hold back only `Drained` | **Tried, and wrong.** The writes that overtake a flood are chosen from what is sealed, so `sighting-overtakes-a-flood` failed |
-| At a contact, finish at once only 512 KB of coding | **Tried, and wrong.** Twenty bulky entries then outlasted the moments in which a fast link sends bodies unasked. The limit is 1 MB |
+| At a contact, finish at once only 512 KB of coding | **Tried, and wrong.** The rest of one bulky seal then outlasted the moments in which a fast link sends bodies unasked. The limit is 1.25 MB, of what is left to do |
 | Seal at once only up to 32 KB | **Tried, and wrong.** A hub with a disk of 500 KB refused a write while it waited for the room, and `first-truck-takes-what-a-full-hub-refused` failed |
 
 ## A cache that is behind

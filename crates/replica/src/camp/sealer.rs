@@ -25,7 +25,7 @@ use crate::workers::{Job, Pace};
 /// This much is sealed at once. That takes about ten milliseconds, and frees room that a small disk cannot wait for.
 const QUICK: Size = Size { loose_bytes: 128 << 10, coded_bytes: 64 << 10 };
 /// A contact is kept waiting for about one ordinary seal at most.
-const MOST_BEFORE_A_CONTACT: Size = Size { loose_bytes: 3 << 20, coded_bytes: 1 << 20 };
+const MOST_BEFORE_A_CONTACT: Size = Size { loose_bytes: 3 << 20, coded_bytes: 1280 << 10 };
 const ENTRIES_LOADED_A_STEP: usize = 512;
 /// If entries come faster than they are sealed, they are held up once they take this part of the disk.
 const SHARE_OF_DISK: u64 = 8;
@@ -75,7 +75,7 @@ pub(crate) struct Sealer {
 
 struct Seal {
     through: VersionVector,
-    /// Of the entries that have been loaded.
+    /// Of the entries that have been loaded, and are in no stored segment yet.
     coded_bytes: usize,
     is_awaited: bool,
     is_late: bool,
@@ -257,6 +257,7 @@ impl Sealer {
             }
             Stage::Coding(mut lot) => match lot.coded.pop_front() {
                 Some(coded) => {
+                    seal.coded_bytes -= coded.entries.iter().map(bytes_to_code).sum::<usize>();
                     let is_stored = parts.store(coded);
                     self.bytes = parts.log.loose_bytes_within(&self.through);
                     (is_stored && !(lot.coded.is_empty() && lot.uncoded.is_empty())).then_some(Stage::Coding(lot))
