@@ -35,7 +35,7 @@ None of these changes is meant to alter what a device sends or stores.
 | A full phone learnt its vocabulary again after each trim | 1.3% late | The words that stay are moved |
 | A hub verified a second copy, and compressed it twice, at each refusal | Under 0.5%, but the simulator shares checks of signatures | It recognises the copy by its hash (`replica/src/custody/copies/weighed.rs`) |
 | A review of fetches opened the bundle of each text that had come | 2.2% small | A text that was read in the hold is only looked up |
-| A full phone read a row for each of its records at each write | A step of 483 ms in the story `large-full-hub-hardly-relays` | It lists the records that have replaced texts |
+| A full phone read a row for each of its records at each write | A step of 483 ms in the story `large-full-hub-hardly-relays` | It lists the records that have replaced texts. The worst step of that part of the story is now 337 ms, of writing and compressing |
 | A phone decoded its whole cache at each change of hubs | Up to 4% small | It decodes only the start of each row |
 
 One mistake was caught by the test that compares the index with a full reading. A segment takes the offset of its first entry, so a repeat in it can come before the item that has the original. The first item that reaches an update therefore does not end the search if the update is a repeat there.
