@@ -1,6 +1,6 @@
 # "Pedro & Ana Ruiz" was given to whoever searched for the marked Ana Ruiz
 
-Status: fixed
+Status: open, partly fixed
 
 **How it showed.** An independent tester, a model, marked Ana Ruiz, and logged sightings of "Pedro & Ana Ruiz" and "Ana Ruiz's husband". The kiosk, the web and the export gave their places.
 
