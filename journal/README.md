@@ -5,8 +5,10 @@ Single bugs are in [bugs/](bugs/README.md).
 
 Entries use the words and the file names of their time. The code now says *segment* for slice, *bundle* for parcel, *cache* for pocket, *lease* for loan, *position* for place, *membership* for roll and *gossip state* for board.
 
+- [What fills the passes of a camp that has been cut off](a-cut-off-camp.md)
 - [A handheld's memory, and how far back it remembers names](a-handhelds-memory.md)
 - [A hub's health](a-hubs-health.md)
+- [A phone's memory](a-phones-memory.md)
 - [The access log](access-log.md)
 - [First copies of addenda, and fewer asks](addenda-first-copies.md)
 - [Notes on other districts' records](addenda.md)
@@ -28,6 +30,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Fewer segments, and cores first at home](cores-first.md)
 - [Cores replace editions](cores.md)
 - [What the fixes between `0d8df1a` and `d0c3401` cost](costs-of-the-first-fixes.md)
+- [Counting each step's work](counting-each-steps-work.md)
 - [CPU in a valley and in a storm](cpu-in-a-storm.md)
 - [Custody, and who may let go](custody-and-eviction.md)
 - [The desk](desk.md)
@@ -66,6 +69,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [The replica's lower layers as crates](layers-as-crates.md)
 - [Destroying a key takes a proof](leaving-with-proof.md)
 - [Reading back an edit, with no hub](loans.md)
+- [Sealing, reading the log and importing in steps](long-jobs-in-steps.md)
 - [One scenario on many machines](many-machines.md)
 - [Mending a store in place](mending-in-place.md)
 - [Mixed versions](mixed-versions.md)
@@ -74,11 +78,13 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Offering a backlog](offering-a-backlog.md)
 - [The baseline against later commits](old-against-new.md)
 - [One owner for accounts, sign-ins and the folder's passwords](one-owner-for-accounts.md)
+- [One position for a write](one-position-for-a-write.md)
 - [One rule for every drop](one-rule-for-drops.md)
 - [One rule for which entries are one person](one-rule-for-people.md)
 - [A write that is on one disk only](only-copies.md)
 - [Overload](overload.md)
 - [Putting other stores in lockstep](peers.md)
+- [A PFIF feed that builds only who may have changed](pfif-feed-follows-changes.md)
 - [Phones that return together](phones-that-return-together.md)
 - [A place's camp, and the time of a sighting](places-and-times.md)
 - [Running on phones and on Windows](platforms.md)
@@ -104,6 +110,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Searching for all that agree](searching-for-all-that-agree.md)
 - [Searching from outside](searching-from-outside.md)
 - [The first and last bytes of a pass](short-contacts.md)
+- [Short forms of notes and small bundles](short-forms.md)
 - [Simulating a province](simulating-a-province.md)
 - [Small and full phones at a border](small-devices-at-borders.md)
 - [Sorting a list as a whole](sorted-lists.md)
@@ -114,6 +121,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [The storage engine](storage-engine.md)
 - [Strays, and where `--draft`'s bytes went](strays.md)
 - [The log: streams of hubs, sealed into slices](streams-and-slices.md)
+- [The desk on large inputs](the-desk-on-large-inputs.md)
 - [The desk's own rows, and erasures that can be undone](the-desks-rows-and-erasures.md)
 - [The lab: one engine, with a clock for each camp](the-lab.md)
 - [The whole province, and the last full-size runs](the-whole-province.md)
@@ -124,10 +132,14 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Copies in transit](transit.md)
 - [Writing from a stranger's phone](visitors.md)
 - [What a device waits for after a repair or a wipe](waiting-after-a-repair.md)
+- [Letting a walker do what a vehicle does](walkers-as-vehicles.md)
+- [What a core costs on a starved pass, and why `basin` stays late](what-a-core-costs.md)
 - [What a start rebuilds](what-a-start-rebuilds.md)
 - [What may hide a death](what-may-hide-a-death.md)
+- [Where a find waits when people move](where-a-find-waits-when-people-move.md)
 - [Where a find waits](where-a-find-waits.md)
 - [Where the processor's time goes](where-the-time-goes.md)
 - [Witnessing an erasure](witnessing-an-erasure.md)
+- [Work that follows what has changed](work-that-follows-what-has-changed.md)
 - [Each writer answers for its own copies](writers-own-their-copies.md)
 - [Writes first under overload](writes-before-pages.md)

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-1064 are fixed and 63 are open. A fix has been tried for 30 of the open ones, which are marked "tried" or "partly fixed".
+1092 are fixed and 68 are open. A fix has been tried for 39 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -9,42 +9,48 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Beyond fixed bounds, a past or a record can no longer be named exactly](bounds-on-exact-pasts.md) (tried)
 - [A burst of text that does not compress is late to three disks on a slow radio](burst-outruns-a-slow-radio.md)
 - [Writes stay unmarked when a crew and half the load move every day](busy-camps-writes-stay-unmarked.md)
-- [Phones and vehicles drop fetched texts and logged editions without receipts](cached-copies-go-without-receipts.md)
+- [Phones and vehicles drop fetched texts and logged editions without receipts](cached-copies-go-without-receipts.md) (partly fixed)
 - [A change to a draft that 0.2.0 accepted is not called late](change-after-an-old-acceptance-is-not-late.md)
 - [An erased guest's copy is shown again when its roster's camp changes](changed-camp-shows-an-erased-guests-copy.md)
 - [A camp of 200 that loses its laptop under a backlog takes minutes to recover](crowd-loses-its-laptop-under-a-backlog.md) (partly fixed)
+- [In a province of small, busy phones, one phone is still stale after 300 hours](crowded-province-leaves-a-phone-stale.md) (partly fixed)
+- [A cut-off camp's names waited behind texts, and behind the valley's news](cut-off-camps-names-wait-behind-texts.md) (partly fixed)
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
+- [A note that came on a drive reached only the shelter that took the drive](drive-brings-a-note-to-one-shelter-only.md) (partly fixed)
 - [A time that had lost its seconds made a new row](dropped-seconds-make-a-new-row.md) (partly fixed)
 - [A shelter shows an edit alone, while the record's create is held back for a lost update](edit-is-shown-without-its-held-back-create.md)
 - [A false claim can make a phone's copy of a busy record differ](false-claim-without-advice.md) (tried)
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
-- [A fetch can bring a subject that is larger than its stated limit](fetch-passes-its-stated-limit.md)
 - [The fleet's password and root key cannot be changed](fleet-password-cannot-be-changed.md)
 - [A record from another district is proved by its writers only in part](foreign-record-is-proved-only-in-part.md)
 - [With a forger in the camp, a write can be late to reach three disks](forger-delays-a-write.md)
 - [In a full camp, a new write gets too few copies while spare ones have the room](full-camp-makes-too-few-copies.md) (partly fixed)
 - [A shelter on a full drive hands nothing to a laptop behind NAT that is not a hub](full-drive-gives-nothing-to-a-peer-behind-nat.md) (partly fixed)
-- [A phone that is full of its own records misses one small edit for good](full-phone-misses-one-small-edit.md)
+- [A camp of full phones could not find its own people](full-hub-forgets-its-camps-names.md) (partly fixed)
+- [A phone that is full of its own records misses one small edit for good](full-phone-misses-one-small-edit.md) (not reproduced)
 - [A full phone that only drives reach goes on showing an older version](full-phone-stays-stale-when-only-drives-come.md) (partly fixed)
-- [A nearly full phone's write stays saved, though three devices have it](full-phones-write-stays-saved.md)
+- [A nearly full phone's write stays saved, though three devices have it](full-phones-write-stays-saved.md) (tried)
 - [A repaired device on a full drive cannot catch up with its camp](full-repaired-device-cannot-catch-up.md) (tried)
 - [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md) (tried)
 - [With one or two shelters, a full truck stops carrying though phones have room](full-truck-stops-though-phones-have-room.md) (partly fixed)
 - [A modified hub can give its camp's phones false answers](hub-lies-to-its-camp.md)
-- [A large import delays other writes for seconds](import-delays-other-writes.md)
-- [A keeper that has pledged much of its disk refuses its own writes](keeper-has-no-room-for-its-own.md)
+- [A keeper that has pledged much of its disk refuses its own writes](keeper-has-no-room-for-its-own.md) (tried)
+- [The lab cannot start devices of a release with an older store format](lab-cannot-start-an-older-store-format.md)
 - [An amount that arrived after a recount was taken off it with no flag](late-amount-is-taken-off-a-recount.md) (partly fixed)
 - [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
+- [At full size, a few steps still decode much of a log](long-steps-at-full-size.md)
 - [A sighting's mark waits for a subject that its writer never showed](mark-waits-for-a-subject-that-was-never-shown.md)
+- ["Pedro & Ana Ruiz" was given to whoever searched for the marked Ana Ruiz](marked-name-beside-a-sign.md) (partly fixed)
 - [A device that joins at one camp and is set up at another labels its places with the first](moved-handheld-labels-places-with-its-first-camp.md) (partly fixed)
+- [In `fork --migrate`, a phone calls a record that it has edited unavailable](moved-phone-cannot-read-what-it-edited.md)
 - [A device answers nothing while it tries again at a repair that had no room](no-answers-during-a-repair-try.md)
 - [No ruling undoes what a publisher and its witness have forged](no-ruling-undoes-a-forged-edition.md) (partly fixed)
 - [One record that needs advice holds up all of a phone's others](one-record-that-needs-advice-holds-up-a-phone.md)
+- [An outside judge takes a guest's spared note for a broken promise](outside-judge-of-spared-texts.md)
 - [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md) (tried)
-- [A phone drops another district's summary that no shelter has](phone-drops-a-foreign-summary-that-no-shelter-has.md)
 - [A phone with no copy of a record leaves a short value that an edit names](phone-with-no-copy-leaves-a-seen-value.md)
+- [A phone with 100,000 writes of its own used 140 MB](phones-memory-grows-with-its-writes.md) (partly fixed)
 - [Phones had not left a hung hub after 45 seconds](phones-stay-with-a-hung-hub.md)
-- [A posted phone's write is placed and published again](posted-phones-write-is-placed-twice.md)
 - [A record took over 99 hours to be whole at three shelters](record-is-days-late-to-three-shelters.md) (not reproduced)
 - [A relay keeps a forger's text](relay-keeps-a-false-text.md) (partly fixed)
 - [A repaired device refuses an edit that sets an age](repaired-device-refuses-an-age.md) (tried)
@@ -57,10 +63,9 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An empty standby that only small phones dial never fills](standby-dialled-only-by-phones-stays-empty.md)
 - [A phone showed a sighting, and called its subject unavailable](subject-is-unavailable-at-the-end-of-a-valley.md)
 - [A text that was written together with another guest's is not destroyed](text-shared-with-another-guest-is-not-destroyed.md)
-- [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
 - [Asks for notes from afar kept texts in their camps](texts-stay-put-in-an-untidy-province.md) (partly fixed)
 - [A title in a list of one or two columns becomes a person](title-in-a-narrow-list.md) (partly fixed)
-- [An edit that a phone never showed can make a record that it just read unavailable](unshown-edit-ends-a-recent-lease.md)
+- [An edit that a phone never showed can make a record that it just read unavailable](unshown-edit-ends-a-recent-lease.md) (partly fixed)
 - [An upgrade with less capacity forgets recent retry keys](upgrade-with-less-capacity-forgets-recent-keys.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
 - [A write stays on a truck once damage has taken its signature and the segment before it](whole-write-stays-on-a-damaged-truck.md) (partly fixed)
@@ -149,6 +154,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An archive lacked a guest whose erasure was undone while it was written](archive-misses-a-guest-after-an-undo.md)
 - [An archive got little over 1,000 texts a round](archive-needs-many-rounds.md)
 - [A date of arrival disputed itself](arrival-date-disputes-itself.md)
+- [Each phone that arrives in a camp has its hub seal several times](arriving-phones-make-tiny-segments.md)
+- [A device with a backlog worked out its holders, answers and evictions again at every poll](backlog-is-weighed-again-at-every-poll.md)
 - [After a repair, `fill` left out the writes behind the gap](backup-after-repair-leaves-out-strays.md)
 - [After a restore, nobody watched for the waiting families](backup-lacks-standing-searches.md)
 - [A backup under a leftover log showed a mixture of two states](backup-over-a-leftover-log.md)
@@ -227,6 +234,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Two copies of the key could disagree on a camp's number](copies-of-the-key-can-disagree-on-a-camp.md)
 - [Two copies of the fleet's key gave two camps one number](copies-of-the-key-give-two-camps-one-number.md)
 - [A lost copy was not made again for 8 hours, though empty trucks called](copy-is-not-made-again-for-8-hours.md)
+- [A phone replaced a whole segment in transit by its core](core-replaces-a-whole-segment-in-transit.md)
 - [An age that was filled in or corrected in a sheet doubled its guest](corrected-age-doubles-a-guest.md)
 - [Correcting a form that was already saved dropped its date and its camp](corrected-form-drops-its-date-and-camp.md)
 - [A check-in or a hand-out that was corrected and sent again was saved twice](corrected-form-was-saved-twice.md)
@@ -370,7 +378,9 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Cause.** Exports were ordered by when they were made, and by the time of the person's last change, which was capped at the exporter's present time. Both fell when the clock was put right. We first concluded that no fix could tell this from a shelter that had gone back to a backup. That overlooked the records, which still have the wrong time.](fast-export-from-before-the-upgrade.md)
 - [A sheet's row for a father replaced his child of the same name and bed](father-replaces-his-child.md)
 - [Faulty hashtags were checked in](faulty-hashtags-are-a-guest.md)
+- [A fetch from beyond a walker waited four days](fetch-finds-no-route-beyond-a-walker.md)
 - [A fetch was lost if its phone restarted and had another hub](fetch-is-lost-at-a-restart.md)
+- [A fetch could bring a subject that was larger than its stated limit](fetch-passes-its-stated-limit.md)
 - [A fetched note outlived a final erasure](fetched-note-outlives-a-final-erasure.md)
 - [A drive lacked acknowledged writes](fill-leaves-out-writes.md)
 - [`fill` wrote over another shelter's backup](fill-overwrites-backups.md)
@@ -402,6 +412,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A full drive stopped reads, searches and status](full-drive-stops-reads.md)
 - [A token from a full drive hid a restore, and made a wiped phone catch up again](full-drive-token-names-no-moment.md)
 - [A full hub whose cache was ahead of its log threw every pass away](full-hub-throws-every-pass-away.md)
+- [A hub whose keepers were full answered no search](full-keepers-hold-back-every-search.md)
+- [A camp whose keepers are full seals every write as a segment](full-keepers-make-tiny-segments.md)
 - [A phone with no room for all its own records said "catching up" for good](full-phone-catches-up-for-good.md)
 - [A full phone's writes stay saved where only drives come](full-phone-hears-of-no-mark-by-drive.md)
 - [A nearly full phone waits for an edit that it never showed](full-phone-is-parked-by-an-unshown-edit.md)
@@ -427,6 +439,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A guest was taken for the hashtags](guest-is-taken-for-the-hashtags.md)
 - [A guest who left with no `left-as` is not known as a child, or found from another camp](guest-who-left-with-no-note.md)
 - [A guest who left and came back on one day was not checked in again](guest-who-returns-that-day.md)
+- [A family was not told that a confirmed match had been ruled out](half-a-verdict-swallows-an-alert.md)
 - [A handheld took protection away by writing a date of birth](handheld-birth-date-lifts-protection.md)
 - [A handheld that got no advice on a stand-in guessed](handheld-guesses-without-advice.md)
 - [Any handheld could lift a mark or hide a report, and the kiosk believed a revoked one](handheld-lifts-a-mark.md)
@@ -434,6 +447,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A truck with no disk space did not hand on a last copy](handover-leaves-out-carried-copies.md)
 - [Columns such as "Consentimiento" and "Deceased" become notes unasked](headings-that-protect-become-notes.md)
 - [A headquarters alone made a write lasting](headquarters-alone-makes-a-write-lasting.md)
+- [A headquarters spoilt the ferry plan](headquarters-spoils-the-ferry-plan.md)
+- [A headquarters never passed a text to another district for its lasting copies](headquarters-strands-a-small-districts-texts.md)
 - [A held-back edit brought back a person whose erasure was final](held-back-edit-brings-back-an-erased-person.md)
 - [A mark that was held back protected nobody](held-back-mark-protects-nobody.md)
 - [Fetching old slices for a far route held up the devices that did it](helping-a-far-route-holds-up-the-helper.md)
@@ -449,6 +464,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - ["Import as shown" wrote fewer rows than its plan](import-as-shown-drops-rows.md)
 - ["Import as shown" dropped a mark of "do not disclose"](import-as-shown-drops-the-mark.md)
 - [An import checked in again a guest who had left](import-checks-a-departed-guest-in-again.md)
+- [A large import delayed other writes for seconds](import-delays-other-writes.md)
 - ["Import as shown" could do something else](import-differs-from-the-plan-shown.md)
 - [Another fleet took one account of a dispute for the truth](import-drops-a-dispute.md)
 - [A rollback after an import went unnoticed](import-leaves-no-session.md)
@@ -465,6 +481,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [`join --at` forgot the address](join-forgets-the-address.md)
 - [Joining at a shelter on a full drive spent the code](join-on-a-full-drive-spends-the-code.md)
 - [Joined words raise no alert](joined-words-raise-no-alert.md)
+- [Joining a fleet of 30,000 took seconds of a phone's time](joining-a-large-fleet-is-slow.md)
 - [A search with no report missed later news of its confirmed match](keep-looking-misses-later-news.md)
 - [Settling a count absorbed a hand-out](keep-this-one-swallows-a-hand-out.md)
 - [A place that staff kept took the rejected account's camp](kept-place-takes-the-rejected-camp.md)
@@ -487,6 +504,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A phone ended the leases of last copies](last-copies-end-with-their-leases.md)
 - [The phone that took a code's last place cannot repeat its join](last-place-cannot-repeat-its-join.md)
 - [A write was called lasting at one shelter of three](lasting-at-one-of-three-shelters.md)
+- [`late` blamed the contacts of lost vehicles, and short passes had shares of 1,600%](late-blames-a-lost-vehicle.md)
 - [A later camp of phones stayed a bare number](late-camp-has-no-name.md)
 - [Deleting a report that staff have accepted seems to work](late-deletion-seems-to-work.md)
 - [A late request puts an earlier version of a draft in the tray](late-draft-joins-its-changed-version.md)
@@ -515,6 +533,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Locking the desk left another tab's roster on the screen](lock-leaves-a-roster-on-screen.md)
 - [The log of erasures called a guest's copy hidden while the kiosk showed it](log-calls-a-shown-copy-hidden.md)
 - [A block of the log that was lost while the device ran was folded into the database](log-damaged-while-running.md)
+- [A device read its whole log to look up one update](log-is-decoded-again-for-each-lookup.md)
 - [A log that could not be written stopped the device](log-stops-the-device.md)
 - [A lone laptop said that its writes were on other disks](lone-laptop-miscounts-only-here.md)
 - [A lone title became a person, and the bed `#A/B` an error](lone-title-becomes-a-person.md)
@@ -545,7 +564,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A mark on a guest who had left protected nobody, and invented a sighting](mark-on-a-departed-guest-covers-nobody.md)
 - [A mark took a minute to reach a shelter that was in range](mark-waits-a-minute-in-range.md)
 - [A mark that was made during an outage waited for the next routine seal](mark-waits-after-an-outage.md)
-- ["Pedro & Ana Ruiz" was given to whoever searched for the marked Ana Ruiz](marked-name-beside-a-sign.md)
 - [A marked name such as 佐々木 花子, or one in two scripts, was not found in a text](marked-name-in-an-unspaced-script.md)
 - [A standing search never sent for its matches beyond the first ten](matches-beyond-ten-are-never-fetched.md)
 - [A vehicle's large burst is late to its third disk through a repeater on a slow radio](megabyte-through-a-repeater-on-a-slow-radio.md)
@@ -566,6 +584,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An import leaves out the namesake of a guest who has left](namesake-of-a-departed-guest-is-left-out.md)
 - [Two namesakes were paired with each other's copies](namesakes-are-paired-crosswise.md)
 - [Namesakes exposed a protected person](namesakes-expose-the-withheld.md)
+- [A camp's network that dropped large packets kept a write on one disk, and nothing said so](narrow-mesh-keeps-a-write-on-one-disk.md)
 - [A narrowed search denied a sighting](narrowed-search-denies-a-sighting.md)
 - [A narrowed search missed a departed guest](narrowing-misses-a-departed-guest.md)
 - [A date of Nepal's calendar kept a guest in](nepali-date-keeps-a-guest-in.md)
@@ -668,6 +687,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A system that followed the PFIF export went on showing a protected or erased person](pfif-follower-keeps-a-withdrawn-person.md)
 - [An interrupted import left a found person missing for good](pfif-interrupted-import-stays-wrong.md)
 - [A note's later status was dropped after a correction](pfif-later-status-is-dropped.md)
+- [After an undo, a partner's desk listed a found person as missing](pfif-missing-note-is-never-withdrawn.md)
 - [A sighting's new place never reached an importer](pfif-new-place-never-crosses.md)
 - [A note that came again with later news stayed behind an older sighting](pfif-newer-note-stays-behind-an-old-sighting.md)
 - [An older file put a withdrawn person back on the kiosk](pfif-older-file-revives-the-withdrawn.md)
@@ -682,13 +702,16 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Two shelters that imported one file split each person in two](pfif-twin-imports-split-a-person.md)
 - [A new version kept what its source had taken out](pfif-update-keeps-what-was-taken-out.md)
 - [A new version of a person made them missing again](pfif-update-makes-the-found-missing.md)
+- [A partner's desk ignored a withdrawal, because the person's version had fallen](pfif-version-falls.md)
 - [An import hid the importer's own sighting](pfif-withdrawal-hides-the-importers-own-sighting.md)
 - [A phone beside its laptop could not list 300 rosters](phone-cannot-list-rosters.md)
 - [A phone counts its own amounts twice](phone-counts-its-own-amounts-twice.md)
+- [A phone drops another district's summary that no shelter has](phone-drops-a-foreign-summary-that-no-shelter-has.md)
 - [A phone's kiosk forgot a mark, or gave up on one](phone-kiosk-loses-a-mark.md)
 - [A phone number lost its zero](phone-number-loses-its-zero.md)
 - [A phone that could not hear the hub gave its writes to nobody](phone-out-of-the-hubs-range.md)
 - [On a phone, `search --limit` stopped short of its limit](phone-search-stops-short-of-its-limit.md)
+- [A phone that put its hub through ignored its budget](phone-that-puts-its-hub-through-has-no-budget.md)
 - [A phone that died during a laptop's sleep was last heard "just now"](phone-that-went-in-a-sleep-was-just-heard.md)
 - [The only phone with room stayed behind a repeater that had hung](phone-with-room-is-behind-a-hung-repeater.md)
 - [A place was written without its status, and equal accounts were disputed](place-was-written-without-its-status.md)
@@ -699,6 +722,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A possible death in a row that was left out did not cover a later entry](possible-death-in-a-left-out-row-is-forgotten.md)
 - [A wiped phone in a new district cannot release a lasting record](posted-phone-cannot-release.md)
 - [A posted phone's status did not name the news that it waited for](posted-phone-is-not-told-what-it-awaits.md)
+- [A posted phone's write is placed and published again](posted-phones-write-is-placed-twice.md)
 - [A phone in a new district cannot give out its own text](posted-writer-cannot-give-its-text.md)
 - [A prompt `release` freed no text](prompt-release-frees-no-text.md)
 - [`protect` reported a protection that the folder did not have](protect-reports-what-it-did-not-do.md)
@@ -719,6 +743,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A register checked out a guest who had come back](register-checks-out-a-returned-guest.md)
 - [A rejected death left its place behind](rejected-death-leaves-its-morgue.md)
 - [A body that the family had rejected stayed her headline](rejected-death-stays-the-headline.md)
+- [A phone between two carriers lost notes](relay-loses-notes.md)
 - [After a wipe, a phone released a report that was never custodied](release-after-a-wipe.md)
 - [A released subject is kept for good](release-of-a-subject-never-takes-effect.md)
 - [Releasing a long trail crashes a phone at every start](released-trail-crashes-a-phone.md)
@@ -765,6 +790,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Repeated headings became people](repeated-headings-become-people.md)
 - [Repeating `revoke` used up a shelter's rulings on a device](repeated-revoke-uses-up-its-rounds.md)
 - [A repeated `take` restores no staff accounts](repeated-take-restores-no-staff.md)
+- [Every holder of a waiting write places it, and new names wait behind the repeats](repeats-fill-the-passes.md)
 - [A word that was replaced all through an export was ignored](replace-all-hides-an-edit.md)
 - [A record grows for ever with plain edits](replaced-notes-pile-up.md)
 - [A value that was written again and then replaced came back with its original](replaced-stand-in-comes-back.md)
@@ -773,6 +799,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A report that was filed after a death outranked it](report-outranks-a-death.md)
 - [A rescue made a phone drop the last copies of shown reports](rescue-drops-last-copies.md)
 - [A phone's rescue had to cross in one piece, at the end of a pass](rescue-never-fits-in-a-pass.md)
+- [A vehicle could decode 24 MB of its log in one step for one stale phone](rescue-reads-the-log-in-one-step.md)
 - [A correction from a resent form erased a colleague's edit](resent-form-erases-a-colleagues-edit.md)
 - [A report that is deleted and sent again never reaches the tray](resent-report-keeps-a-withdrawn-key.md)
 - [A restart silently ended an open search](restart-empties-an-open-search.md)
@@ -810,6 +837,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A guest who had come back was not checked in](returned-guest-is-not-checked-in.md)
 - [A full phone kept a lease that it had returned, and never updated it again](returned-lease-is-kept-and-goes-stale.md)
 - [A returning crowd stalled a camp's keepers, and a keeper's sighting was lost with its phone](returning-crowd-stalls-the-keepers.md)
+- [One phone that returned after days stopped its laptop](returning-phone-stops-its-laptop.md)
 - [Taking back "reunited" put a found woman on the missing list](reunited-cannot-be-undone.md)
 - [A different write with a used key was answered as a success](reused-key-drops-a-write.md)
 - [Fix.** An import no longer copies the expiry. A note is hidden, when it is read, if the person whom its file put it under has expired. The copies that earlier releases wrote are ignored.](revived-person-loses-her-notes.md)
@@ -835,6 +863,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A phone that is under half full takes no third copy](room-set-aside-takes-no-third-copy.md)
 - [Another fleet's newest roster export was refused after a restore](roster-export-after-a-restore-is-refused.md)
 - [An earlier roster export can undo a later one after a restore or a fast clock](roster-exports-in-the-wrong-order.md)
+- [Pages that list guests took time in proportion to the square of a roster](roster-pages-are-quadratic.md)
 - [A count of zero vanished when its amounts were written again](ruled-amounts-after-an-unset-vanish.md)
 - [After a ruling, two shelters showed different counts for one version](ruled-amounts-diverge.md)
 - [A stocktake that was written again gave a count that nobody had made](ruled-stocktake-is-wrong.md)
@@ -992,6 +1021,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A count that was text left the totals](text-count-leaves-the-totals.md)
 - [A text was offered only once on a link that stayed up](text-is-offered-once-on-a-lasting-link.md)
 - [A report's text stays on three phones after its shelter and its truck are lost](text-stays-on-former-keepers.md)
+- [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md)
+- [A backlog of texts spent a metered link's whole budget](texts-spend-the-whole-budget.md)
 - [The browser replaced the offline page, moved a card, and cut a pasted text](the-browser-changed-what-was-on-the-page.md)
 - [The web said nothing of held-back news](the-web-says-nothing-of-held-back-news.md)
 - [A thief's box was trusted if it came before the revocation](thiefs-box-before-the-revocation.md)
@@ -1118,6 +1149,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [The waiting card gave a family's contact from before their report was corrected](waiting-card-keeps-the-old-contact.md)
 - [The waiting card gave a protected person's place with no warning](waiting-card-lacks-the-mark.md)
 - [A write that waits for its dependencies stayed in its camp](waiting-write-is-not-carried.md)
+- [No note or pushed text travelled with a walker](walker-carries-no-note-across-a-border.md)
 - [A wide roster held up every search and write](wide-roster-hangs-searches.md)
 - [Headings in Windows-1252 lost their columns](windows-headings-lose-their-columns.md)
 - [After a wipe, an accepted draft made a second record, and a warning went](wipe-forgets-an-acceptance.md)
@@ -1140,6 +1172,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A workbook's password was not named](workbook-password-is-not-named.md)
 - [After heavy damage, a new session's write does not depend on what the device had shown](write-after-a-repair-forgets-what-was-shown.md)
 - [A repaired phone's writes are held back for an update that is gone, even after it carries on](write-after-a-repair-waits-for-what-is-gone.md)
+- [Posted phones' writes were never called lasting when only links remained](write-is-lasting-in-two-districts-and-neither-knows.md)
 - [A phone lost its copy of its own text when the write reached the hub by a vehicle](write-overtakes-its-watch.md)
 - [A phone's earlier write stayed on one disk though it had company](write-stays-on-one-disk-in-company.md)
 - [A write could travel without its writer's certificate](write-travels-without-its-certificate.md)
