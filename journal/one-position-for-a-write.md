@@ -61,6 +61,24 @@ In `--migrate`, the largest source was phones that are their own hubs for 45 sec
 We feared that one placer would delay the waiting writes, since a carrier often has their past first. The last row tests that, and is no better: the bytes cost more than the head start gains.
 These runs were made before the change under "What failed".
 
+## At full size
+
+These are single runs to the end, of commit `c09a62e8`, which also has that day's other changes to passes and to full phones. The targets were a median of 2.0 with every find made for the crowd, and 1.08 and 24 hours for `--migrate`.
+
+| run | before | after |
+| --- | --- | --- |
+| The crowd: median ratio, and finds never made | 5.32 and 473. Release 0.3.0: 3.9 and 109 | 1.31 and none |
+| `--migrate`, seed 1: ratio at p95, and hours late | 1.17, 41 | 1.070, 20.8 |
+| Seed 2 | Not played | 1.100, 30.1 |
+| Seed 3 | Not played | 1.232, 51.4 |
+| `fork` | 1.015, 4.9 | 1.022, 4.9 |
+
+**Seeds 2 and 3 miss the target, and neither was traced.** Nor was the small rise in `fork`'s ratio. On seed 1, `floodline-lab late` charges about three quarters of the lost hours to full passes, and 84% of the starved passes' bytes are summaries.
+The last repeats are mostly of two kinds: a writer that leaves just before its hub places its backlog, and a hub that places a backlog two days after its writer has left.
+
+`check` still fails on all three seeds. About 840 to 1,040 records are not whole at three shelters, against 1,054 on seed 1 before. [Some writes stay unmarked](bugs/busy-camps-writes-stay-unmarked.md) on seed 2.
+`OwnWrites` breaks 1, 21 and 1 times, and did not on seed 1 before. In each example a phone calls a record that it has edited unavailable. That was not traced either, and may come from these changes or from the others.
+
 ## Options that were not built
 
 | option | why not |
@@ -74,3 +92,8 @@ These runs were made before the change under "What failed".
 
 A vehicle at first waited four to eight days like any other holder. The story `carried-writes-wait-for-names` then failed: its camp drowns with the writer, and the backlog must be shown within a day and a half.
 A vehicle knows which hub gave it a write, so it now places the write once it has heard nothing of that hub for a day.
+
+Hostile world 730069 then left a write on two disks. A hub counted a keeper as a holder of any write with no long text whose position was in the keeper's vector, [even as a core](bugs/keepers-core-counts-as-a-copy.md). A second position had always hidden that.
+
+When a segment or a core shows waiting writes, their rows are all written again in one commit, which a small and nearly full disk may have no room for. No run has shown that.
+[A patch](attempts/bound-rewritten-waiting-writes.patch) spreads the work over several commits. Its test passes, but it has not been through the stories.

@@ -8,6 +8,7 @@ Before [strays](../strays.md) were left to their writers' hubs, 36,291 were unma
 **Cause.** We followed only the check's one example. It was written in a camp that a crew was visiting, by a phone that never left. Phones of the crew took copies with them, and six shelters of two other districts stored it.
 Receipts stay in their district, so the writer heard of none of those. At home, only its own camp's laptop ever stored the text. We did not find out why. That camp had a share of half the province's load for a day, so its passes may never have had room.
 
-**Fix.** None has been tried. The hub could [send for the receipts](posted-phone-cannot-release.md), if it knew the positions that the write was given abroad.
+**Fix.** In part. A write now [has one position](../one-position-for-a-write.md), and a hub sends for the receipts of positions that were given elsewhere. On seeds 1 and 3 every write is then called lasting, and on seed 2 all but 705.
+The check's example there was written by a posted phone, and placed in the district that it was visiting. Two more shelters there stored it only at hour 326, ten hours before the end, so it had been short of lasting copies and not only of a mark. We did not find out why.
 
-**Test.** No story reproduces it. `floodline-lab check` fails on the benchmark's `fork --migrate`, seed 1.
+**Test.** No story reproduces it. `floodline-lab check` fails on the benchmark's `fork --migrate`, seed 2.
