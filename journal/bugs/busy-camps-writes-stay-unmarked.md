@@ -9,6 +9,6 @@ Before [strays](../strays.md) were left to their writers' hubs, 36,291 were unma
 Receipts stay in their district, so the writer heard of none of those. At home, only its own camp's laptop ever stored the text. We did not find out why. That camp had a share of half the province's load for a day, so its passes may never have had room.
 
 **Fix.** In part. A write now [has one position](../one-position-for-a-write.md), and a hub sends for the receipts of positions that were given elsewhere. On seeds 1 and 3 every write is then called lasting, and on seed 2 all but 705.
-The check's example there was written by a posted phone, and placed in the district that it was visiting. Two more shelters there stored it only at hour 326, ten hours before the end, so it had been short of lasting copies and not only of a mark. We did not find out why.
+The check's example there was written by a posted phone, and placed in the district that it was visiting. Three shelters there had it by hour 76, and its writer still called it custodied at hour 336. We did not find out why their receipts never marked it.
 
 **Test.** No story reproduces it. `floodline-lab check` fails on the benchmark's `fork --migrate`, seed 2.
