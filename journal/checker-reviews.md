@@ -1079,3 +1079,40 @@ These two tables are model-made, each by a model that wrote none of these change
 | `a_mark_that_is_held_back_counts_though_its_record_shows_none`, in `crates/desk/src/privacy.rs` | AS STRICT. The list of bearers is still exact. `bearers` no longer returns an agreement, so there is none to check |
 | `a_request_not_to_disclose_counts_while_it_waits_and_outlasts_its_card`, in `crates/lab/tests/desk/visitors.rs` | STRICTER. The count is still exact, with the entry that keeps the discarded card's request. She must still be hidden, and the accepted record must now have the mark itself |
 | `crates/cli/tests/cli/access_log.rs`, `crates/cli/tests/releases/camp.sh`, `crates/desk/src/exchange/sheets/tests.rs`, `crates/lab/tests/desk/erasing.rs`, `crates/lab/tests/desk/laptop.rs` and `crates/lab/tests/desk/random_casework.rs` | AS STRICT. Helpers become public or follow a changed signature, and the fixture's script ignores a failed `kill` at its exit. No assertion changes |
+
+## A thirty-fourth review: full devices, carriers and bounded steps, up to `162f1240`
+
+This review is model-made, by a model that wrote none of these changes. It covers `e25ab54a` to `162f1240`, by reading, and by playing single stories on a program from before these changes and on one from near their end. It ran no Rust test and no planted bug.
+
+| change | verdict |
+| --- | --- |
+| `crates/check/src/judging/holders.rs` | WEAKER. `ThreeDisks` now counts a whole second copy as one of the disks. That fits the words "whole on 3 disks", but the excuse is wider than its reason: the comment speaks of a full phone, and the code accepts a second copy on any device. So a write with two roomy neighbours and no pledged copy now passes. No made-up history tests it. To mend it, count a second copy only where `has_room` is false, add a history for each side, and run the planted bug `one-keeper-too-few` |
+| `crates/check/src/judging/carried.rs` | AS STRICT. A drop is excused only if the same device has another row of the same kind, not lost, with as much of the write. The old check was wrong to call that a drop, and the new row is judged when it goes. No made-up history tests it |
+| `crates/check/src/judging/steps.rs`, `crates/check/src/judging/mod.rs`, `crates/check/src/recording/mod.rs`, `crates/check/src/history.rs`, `crates/check/tests/judge.rs` and the planted bug `tidy-for-too-long` | STRICTER. They only add the clause `Bounded`. Every step over a tenth of the bound is kept for the judge |
+| `crates/replica/src/hub/watching.rs` | AS STRICT. The comparison is skipped only after it has passed against the same hub. Each change to `kept` or to a pinning clears the cache's mark, and each removal of a watch clears the hub's. A restart clears either, and a failure is never remembered as a pass |
+| The story `full-phone-misses-one-small-edit`, moved to `mended` | WEAKER. Nothing was fixed: compression moved the edge, so an open bug has no expected failure. The edge is narrow. Six smaller capacities, and texts that hardly compress, pass on both programs. To mend it, trace the cause on the old program, where the story still fails, and hold it in a test that sets the free room directly. Until then the story does not belong in `mended` |
+| `a_phone_whose_records_fit_in_no_report_catches_up_by_drive` has gone from `crates/lab/tests/lab/harsh_worlds.rs` | WEAKER. The same world passes with no fix, as `a_phone_that_is_full_of_its_own_texts_catches_up_by_drive`. The expected failure that is left, world 32100154, has another cause. To mend it, add one whose phone still has more records than a report can hold |
+| The planted bug `posted-phone-keeps-quiet`, and the story `posted-phone-hands-in-again` | WEAKER until it is run. The story's steps are the same, and only its comment changed, but its author says that it no longer needs a resend. The planted bug now names `old-camp-is-lost-after-its-core-has-left`, and nobody has seen it caught there. `check.sh` runs only `planted-bugs --check`. To mend it, run that planted bug, and rename the old story for what it now shows |
+| `a_sighting_is_shown_or_refused_whatever_the_size_of_its_subject`, in `crates/lab/tests/lab/fetching.rs` | WEAKER in one assertion, for a limit that is now enforced. It demanded that 25 edits be shown, and now demands only 19. In play, 21 are shown and 23 are not. Every old size must still end in an answer, and the next row holds the limit exactly. To mend it, demand that 21 are shown and 23 refused |
+| `a_sighting_whose_subject_is_over_the_stated_size_is_refused`, in `crates/replica/src/bodies/fetch_tests.rs` | STRICTER. The old test was wrong, since its largest roster was under the limit. It keeps all six sizes, adds three, and demands a refusal exactly when the measured size is over the limit |
+| The story `full-phone-has-no-room-for-what-it-edited` | AS STRICT. With 7 or 8 small fillers the new program takes one more of them and refuses the edit under test, so the old set-up tested nothing. It has taken ten more writes by then than the old program did. With 6, both programs pass. The last line still demands that the phone has no copy, so the premise is checked |
+| The story `missing-writer-returns-with-its-text` | AS STRICT. With 96 rounds it fails only because the text arrives whole and early. With 100, the unchanged `expect s0 partial ana` checks the premise again, and the other expectations stand |
+| The story `fourth-copies-leave-no-room-for-a-second`, moved to `mended` | WEAKER as cover for its bug, which is still open. The steps are the same, and compression is a real gain: 90 and 93 rounds now pass. But with 96 or 98 the text is still lost with its phone. To mend it, keep a copy with 105 rounds in `open` |
+| The stories `full-hub-passes-nothing-to-a-walker`, `full-camp-passes-nothing-to-a-hurried-walker` and `phone-drops-a-foreign-summary-that-no-shelter-has` | STRICTER. The first keeps its steps and gains ten expectations, the second is new, and the third only loses its mark. Each fails on the old program and passes on the new |
+| Other stories and worlds that fill a phone to a fixed size | Not judged one by one. Their text is the same, but compression gives their phones more room, so some may no longer reach a full disk. Where fullness is the premise, add an expectation that shows it |
+| `a_full_phone_with_no_copy_builds_on_its_own_stocktake`, in `crates/lab/tests/lab/requests.rs` | AS STRICT. The filler has the same length, and is still written until the phone refuses. The edits, the wait and the assertion are the same |
+| `a_writer_whose_lasting_report_is_lost_writes_it_again_and_goes_on_writing`, in `crates/lab/tests/lab/carrying_on.rs` | AS STRICT. The workload is the same, and the count is still exact. It is 12 for 11, which fits a phone that takes one more write before it is full |
+| `crates/replica/src/tests/work.rs` | STRICTER, since it is new. Its author's first draft compared 300 writes with 3,000 and failed. That draft was wrong: the index stores nothing below 512 updates, so the small run left its cost unpaid. The factor of ten and the limit of 13 are the same. `assert_is_linear` bounds only the total, so those two tests do not check the file's claim that no step grows |
+| `a_hub_that_lacks_unshown_news_ends_only_the_leases_that_it_changed` has gone from `crates/replica/src/client/past_tests.rs` | STRICTER. It expected the bug. `a_hub_that_lacks_unshown_news_ends_no_recent_lease` keeps its two right values and demands the third, after a fold of the journal. The case that is left has an expected failure. No test now plays the scene without the fold |
+| `a_receipt_costs_only_the_lanes_that_it_changes_and_an_unknown_stream_costs_no_memory` has gone from `crates/custody/src/pledgers.rs` | STRICTER. `a_receipt_has_no_lane_indexed_again_and_a_stream_that_nobody_holds_costs_no_memory` keeps the bound of 100 tables. It allows no table to be built again, where two were, and checks the answers and that emptied tables are freed |
+| `a_vehicle_keeps_a_fetched_text_until_it_is_custodied` has gone from `crates/replica/src/bodies/answers.rs` | STRICTER. The same steps and assertion now pass as `a_vehicle_that_has_room_keeps_a_fetched_text_until_it_is_custodied`. A vehicle that is short of room has a new expected failure |
+| `crates/replica/src/sync/transit/eviction_tests.rs` | AS STRICT, for a changed rule. `a_segment_in_memory_stays_until_three_other_devices_have_it` is now `a_segment_beyond_its_share_stays_until_three_other_devices_have_it`, with the same assertions. `a_segment_that_is_larger_than_the_disks_room_outlasts_a_restart` is now two tests: an uncustodied segment is declined or is kept on the disk, and a custodied one is an expected failure |
+| `a_held_back_write_crosses_each_link_once_though_every_member_joins_again`, in `crates/replica/src/hub/scaling_tests.rs` | STRICTER. Holders have the same bound. Every other device now has one too, and there must be three holders |
+| `crates/lab/src/sim/mod.rs` and `crates/lab/tests/lab/mixed_versions.rs`: wire versions | WEAKER in one pairing, and harsher in another. Mixed fleets played the current version against the next. They now play 18 against 20, so none has a device of version 19, which is the one that ships. To mend it, give the devices that are not upgraded 18 or 19 by the seed |
+| `crates/lab/src/sim/mod.rs`: a poll after every 128 requests | AS STRICT. A real node's turn holds at most 133 of the smallest writes, so the old burst was one that no node is given. No request is dropped or delayed |
+| `crates/lab/src/sim/disk.rs`, `crates/lab/src/sim/values.rs`, `crates/lab/src/sim/computing.rs`, `crates/context/src/checks.rs` and `crates/replica/src/testbed.rs` | AS STRICT. They count work and share memory. The rates of computing are the same, and a replica is now charged for a check that it is spared |
+| `crates/lab/src/outcome/short_passes.rs` and `crates/lab/src/lateness.rs` | AS STRICT. Waste is capped only where it passed the whole of the bytes, which fails the test of the useful share either way. The test of charges keeps its story and its values |
+| `an_erasure_names_the_copy_of_a_row_that_changed_places`, `a_posted_phones_custodied_write_is_placed_only_once`, `crates/names/src/strangers.rs`, `crates/desk/src/mentions.rs`, `crates/desk/src/watches/task.rs`, `crates/replica/src/districts/routes.rs`, `crates/replica/src/custody/anchor.rs` and `crates/cli/tests/cli/enrolment.rs` | STRICTER. The two expected failures now pass with their old steps. The rest gain cases or assertions, and each kind of search must now pass over its own tenth of the strangers |
+| `looks_beside_a_backlog`, `holders_take_different_turns`, `a_carried_write_that_a_core_shows_is_placed_again_only_if_its_camp_stays_silent`, `only_the_nodes_of_one_circle_share_a_component` and `writes_go_ahead_of_searches_and_cannot_starve_them` | AS STRICT. They follow moved or renamed code. The counts, the 48 hours, the components and the order are the same |
+| `crates/replica/src/extensions/tests.rs`, `crates/store/tests/store.rs`, `crates/cli/tests/cli/store.rs`, and the other unit tests that call a changed signature | AS STRICT. They follow the next wire version, store format 17 or a new argument, and expect the same |
+| `scripts/protocol-counts` | WEAKER by design. The limit on kinds of message rises from 139 to 142, for the three of a resumed rescue, and none was retired. To mend it, lower the limit again when one is |
