@@ -1116,3 +1116,5 @@ This review is model-made, by a model that wrote none of these changes. It cover
 | `looks_beside_a_backlog`, `holders_take_different_turns`, `a_carried_write_that_a_core_shows_is_placed_again_only_if_its_camp_stays_silent`, `only_the_nodes_of_one_circle_share_a_component` and `writes_go_ahead_of_searches_and_cannot_starve_them` | AS STRICT. They follow moved or renamed code. The counts, the 48 hours, the components and the order are the same |
 | `crates/replica/src/extensions/tests.rs`, `crates/store/tests/store.rs`, `crates/cli/tests/cli/store.rs`, and the other unit tests that call a changed signature | AS STRICT. They follow the next wire version, store format 17 or a new argument, and expect the same |
 | `scripts/protocol-counts` | WEAKER by design. The limit on kinds of message rises from 139 to 142, for the three of a resumed rescue, and none was retired. To mend it, lower the limit again when one is |
+
+The author of the changes then applied four of those remedies as they are written: `ThreeDisks` counts a second copy only on a device with no room, `fetching.rs` demands 21 edits shown and 23 refused, the story of 105 rounds is open as `full-camp-leaves-no-room-for-a-second-copy`, and an even seed plays wire 18 against 19. The made-up histories, the planted bugs and the two lost expected failures are still owed.

@@ -183,7 +183,8 @@ impl Judge<'_> {
                     let copies = company.iter().filter(|other| self.has_room(**other)).take(2).count();
                     if copies > 0 {
                         // A full phone's second copy is whole on its disk, though it earns no receipt.
-                        let disks = BTreeSet::from_iter(holders.clone().chain(self.second_holders(number)));
+                        let full = self.second_holders(number).filter(|holder| !self.has_room(*holder));
+                        let disks = BTreeSet::from_iter(holders.clone().chain(full));
                         let has_them = disks.len() > copies;
                         expect(Clause::ThreeDisks, has_them, writer, "has had company for 2 minutes");
                     } else if company.iter().any(|other| self.can_keep_a_second_copy(*other, number)) {

@@ -86,6 +86,8 @@ fn devices(
         let workers = if spec.role == Role::Handheld { Workers::default() } else { Workers::simulated() };
         // In a fleet that is being upgraded, the others are as old as they may be.
         let wire = if settings.upgrades.is_empty() { options.wire } else { Wire::BASE };
+        // With an even seed they meet this release, and otherwise the one after it.
+        let next_wire = if settings.seed.is_multiple_of(2) { Wire::default() } else { Wire::REHEARSAL };
         let mut device = Simulated {
             enrolment,
             options: Options {
@@ -95,7 +97,7 @@ fn devices(
                 wire,
                 ..options.clone()
             },
-            upgraded: settings.upgrades.get(&index).copied(),
+            upgraded: settings.upgrades.get(&index).map(|&at| (at, next_wire)),
             worst_step: None,
             work: settings.charges_for_computing.then(Counts::default),
             disk,
@@ -116,7 +118,7 @@ struct Simulated {
     enrolment: Enrolment,
     options: Options,
     /// When it is given the next release.
-    upgraded: Option<Time>,
+    upgraded: Option<(Time, Wire)>,
     /// Of its last step, if it is charged for computing.
     work: Option<Counts>,
     worst_step: Option<Step>,
@@ -142,8 +144,8 @@ impl Device for Simulated {
     fn start(&mut self, at: Time, now: Now, seed: [u8; 32]) -> Result<(), Trouble> {
         self.disk.set_time(at);
         self.disk.repair_if_found_damaged(&self.enrolment);
-        if self.upgraded.is_some_and(|upgraded| upgraded <= at) {
-            self.options.wire = Wire::REHEARSAL;
+        if let Some((_, wire)) = self.upgraded.filter(|(upgraded, _)| *upgraded <= at) {
+            self.options.wire = wire;
         }
         let disk = Box::new(self.disk.clone());
         let replica = Replica::open(self.enrolment.clone(), disk, self.options.clone(), seed, now)?;

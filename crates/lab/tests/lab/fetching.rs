@@ -24,5 +24,5 @@ fn a_sighting_is_shown_or_refused_whatever_the_size_of_its_subject() {
         Err(Refusal::TooLarge(_)) => false,
         other => panic!("with {edits} edits, the fetch has not ended: {other:?}"),
     });
-    assert!(matches!(is_shown, [true, true, .., false]), "{is_shown:?}");
+    assert!(matches!(is_shown, [true, true, true, false, .., false]), "{is_shown:?}");
 }
