@@ -194,3 +194,33 @@ Each row is one simulated run with seed 1.
 
 At `ba4e87d`, a waiting family has the whole sighting in **1.41** times the limit at p95 on `valley-1000 --waiting`, and **1.80** on `fork --waiting --hours 260`. The targets are 1.2 and 1.5.
 Each is one run of seed 1. [Full passes limit both](pushing-bodies.md#where-the-rest-of-the-wait-goes).
+
+## Several districts, on 0.3.0
+
+Each row is one simulated run of a glibc release build of `11d7417a`, on machines of 8 cores, with seed 1 unless it says otherwise. Hours late are the p95 of each find's own lateness.
+A *pooled* run used [`--index-one-in 20`](../docs/lab.md#what-the-lab-does-and-does-not), so a find there shows that the sighting has arrived, and not that a search ranks it.
+
+| scenario | find p95 over the limit | hours late | targets | open p95 | never opened | `check` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `fork` | 1.015 | 4.9 | 1.05, 12 | 0.86 | 0 | Passes |
+| `fork`, seed 2 | 1.017 | 9.8 | 1.05, 12 | 0.87 | 0 | Passes |
+| `fork`, seed 3 | **1.0501** | **12.001** | 1.05, 12 | 0.88 | **1** | Passes |
+| `fork --untidy` | 1.103 | **28.7** | 1.15, 24 | 0.94 | 0 | **24% are not whole** |
+| `fork --untidy`, seed 2 | 1.055 | 23.7 | 1.15, 24 | 0.94 | **2** | **23% are not whole** |
+| `fork --untidy`, seed 3 | 1.027 | 18.6 | 1.15, 24 | 0.98 | **2** | **21% are not whole** |
+| `fork --draft` | 1.032 | 19.2 | 1.15, 24 | 0.84 | 0 | Passes |
+| `fork --migrate` | **1.168** | **40.8** | 1.15, 24 | 1.05 | **5** | **23% are not whole, and 1% of writes lack a mark** |
+| `basin`, 3,003 devices, pooled | **1.104** | **29.7** | 1.06, 20 | 0.90 | 0 | Passes |
+| `basin`, seed 2, pooled | **1.129** | **33.5** | 1.06, 20 | 0.91 | 0 | Passes |
+| `basin --faults`, pooled | **1.108** | **30.4** | 1.06, 20 | 0.88 | 0 | **Fails in [a camp that is cut off for good](the-whole-province.md#basin---faults-cuts-a-camp-off)** |
+| `fork --linked 33` | 1.021 | 0.4 | 1.10, 8 | 0.82 | 0 | Passes |
+| `fork --linked 10` | 1.010 | 0.2 | 1.10, 8 | 0.88 | 0 | Passes |
+| `fork --linked 33 --dark 1 --relapse` | 1.025 | 0.5 | 12 hours | 0.87 | 0 | Passes |
+| `basin --linked 10`, pooled | 1.077 | **20.3** | 1.10, 8 | 0.90 | 0 | Passes |
+
+- Every run found each sighting that could have been found. The column of "never" counts the probes that could have been opened in time.
+- A record that is "not whole" still lacks [a note from another district](../docs/known-issues.md#waits-that-may-not-end) at the end of the run, so it breaks `WholeAtThree`.
+- With [a headquarters](../docs/headquarters.md) that a third of the shelters reach, the p95 is 48 hours, against 84 with no links.
+- `fork` takes **1,340** CPU seconds, where the target is 500. `--draft` takes **1,690** and `--migrate` **2,290**, where it is 1,500.
+- **The 21 days of `province` have not been played,** since [they need about a million CPU seconds](the-whole-province.md). This release has no result for 30,000 devices: a run of two days of writes ran out of memory. `basin --linked 33` was stopped unfinished.
+- **`basin` was quicker with editions,** which cores replaced: 1.099 and 27.1 hours at `ba4e87d`.

@@ -37,3 +37,41 @@ In `island`, 28.9 of those are at the cut-off camp itself. In `--migrate`, the w
 **What follows.** Devices wait for room in a pass, so the work is to put fewer bytes ahead of a name.
 
 **The fixes before this had cost speed, and nobody had measured it.** On 0.3.0, `island` has 1.753, 54.7 hours and 60.8 bytes, and Crowds has a median of 3.9, 109 never found and 109.5 bytes.
+
+## After
+
+These are of `c09a62e8`, on other machines of 8 cores, so the CPU seconds are only roughly comparable. The entries on [one position for a write](one-position-for-a-write.md), [a cut-off camp](a-cut-off-camp.md) and [short forms](short-forms.md) have the changes' gains apart.
+
+| run | p95 over the limit, and hours late | typical sighting: half of the shelters | 90% | the last | slowest 1% of sightings: the last | bytes an update | CPU seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `fork` | 1.022, 4.9 | 41 / 40 | 65 / 65 | 79 / 79 | 140 / 140 | 10.0 | 1,390 |
+| `fork --migrate` | 1.070, 20.8 | 39 / 34 | 66 / 61 | 83 / 79 | 142 / 142 | 16.6 | 2,290 |
+| `fork --untidy` | 1.111, 28.7 | 48 / 46 | 85 / 77 | 102 / 90 | 150 / 136 | 15.7 | 1,820 |
+| `island` | 1.383, 48.0 | 25 / 24 | 34 / 32 | 34 / 32 | 91 / 71 | 53.8 | 650 |
+| Crowds | A median of 1.31, and all found | 31 / 23 | 56 / 38 | 56 / 38 | 152 / 58 | 67.6 | 440 |
+
+| until 90% of the finds were made | `fork` | `--migrate` | `--untidy` | `island` | Crowds |
+| --- | --- | --- | --- | --- | --- |
+| A vehicle was sending or receiving | 0.09% of the time | 0.14% | 0.13% | 0.08% | 0.21% |
+| Passes that were 95% full | 21% | 46% | 48% | 32% | 41% |
+| Of the wait of the first 90% of finds, the share beyond the first vehicles that could have brought it | 2% | 8% | 6% | 22% | 22% |
+| The same for the last 10% | 4% | 12% | 13% | 46% | 74% |
+
+| other runs | before | after |
+| --- | --- | --- |
+| `fork --migrate`, seed 2 | 1.303, 63.3 | 1.100, 30.1 |
+| `fork --migrate`, seed 3 | 1.344, 62.6 | 1.232, 51.4 |
+| `fork --linked 33` | 1.019, 0.4 | 1.036, 0.4 |
+| `fork --untidy`: records that are not whole at the end | 1,111 | 953 |
+
+**What got worse.** The p95 of `fork`, `--untidy` and `--linked 33` is 0.6 to 0.8 hours later, though the hours late are the same. Each is one run, and we have not found which change did it, or how far a harmless change moves it.
+In all three seeds of `--migrate`, [a phone now calls a record that it has edited unavailable](bugs/moved-phone-cannot-read-what-it-edited.md).
+
+**What stands in the way.**
+
+| target | what stops it |
+| --- | --- |
+| `--migrate` at 1.08 and 24 hours, on seeds 2 and 3 | It has not been traced. The changes were worked out on seed 1 |
+| `island` at 36 hours | It would take [about 378 KB through one pass of 375 KB](a-cut-off-camp.md) |
+| `basin` at 1.06 and 20 hours | Its starved passes would have to shrink by 28%, and [under the signatures that 0.3.0 can verify, about 15% is possible](what-a-core-costs.md). That 15% was not built |
+| `--untidy` with under 900 records not whole | Its worst border [needs 9.6 MB and has 9.3](short-forms.md) |
