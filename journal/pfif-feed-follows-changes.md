@@ -21,7 +21,7 @@ The unit is a *case*: all the entries that have ever been linked, by any route. 
 | A date in the future, or a roster from 0.2.0 | The case notes it | That case, at every request |
 | A volunteer's certificate | The lists are compared | The cases that the volunteer had written in |
 | **A name that has never been protected** | The lists are compared | **Everybody** |
-| A guest's erasure, a ruling, a device that the coordinator enrols, a restart, a repair, or a clock that goes back by a minute | | Everybody |
+| A guest's erasure, a ruling, any device's notice that it doubts its clock, a dispute, a camp's name, a device that the coordinator enrols, a restart, a repair, or a clock that goes back by a minute | | Everybody |
 
 Every look-up of a protected name goes through `protected_names.rs`, whose sets are private. So a new kind of screening is noted without anybody remembering to.
 
@@ -44,6 +44,22 @@ A text that a shelter drops is noticed only if it came with a record's create. O
 Another desk orders two exports by the time and the count of the updates behind them, and those include the marks that the person's names and texts match. A correction or an erasure can end a match, so [the version fell](bugs/pfif-version-falls.md).
 
 Counting every mark for everybody would never fall, but each mark would then date everybody anew. Leaving marks out would lower the versions that partners already hold. A new field would help only partners that have upgraded. So a shelter keeps a row for each record whose version rests on a mark, and gives a later version whenever the basis changes. Two shelters can then give one person different versions, and the next write to that person puts them in order again.
+
+## Figures
+
+These are seconds of the shelter's CPU, in release builds on a busy machine, with the people of `floodline-lab intake --days 0`.
+
+| request | 56,010 people | 2,000,010 people |
+| --- | --- | --- |
+| The first, which builds everybody, as each did before | 20 | 682 |
+| With no change | 0.04 | 0.12 |
+| With 100 changes | 0.10 | not measured |
+
+The larger shelter's memory peaked at 803 MB.
+
+Intake dates its records some days ahead, and such people are built at every request. So the shelter's clock was put forward by ten days. The larger shelter's request with 100 changes then built everybody, and there was no time for another. The smaller one did the same, once, when it had been run before the jump. The likely cause is that its first write announced a doubt about its clock.
+
+**That trigger is too coarse.** Any device's notice about its clock raises the membership's revision, and so costs a whole run. A province may have many. Such a notice should build only the cases that the device wrote in.
 
 ## How it is tested
 
