@@ -129,6 +129,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Three disks in two minutes](three-disks-in-two-minutes.md)
 - [One estimate of the time](time-estimate.md)
 - [Timing a release against the last one](timing-a-release.md)
+- [Timing the work on speed](timing-the-work-on-speed.md)
 - [Copies in transit](transit.md)
 - [Writing from a stranger's phone](visitors.md)
 - [What a device waits for after a repair or a wipe](waiting-after-a-repair.md)

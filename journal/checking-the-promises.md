@@ -104,3 +104,7 @@ In three [a third copy was late](bugs/third-copy-is-late-through-a-repeater.md),
 20,000 new worlds, from seed 200000000, were played on four builds: 3,000 on `afb6f1a`, 8,500 on two builds after it, and 8,500 on `b2c7c50`. Of these, 14,500 were of the default draw, as were all of those on the last build.
 None lost data or answered wrongly. One, seed 200000148, stopped a full phone because copies in transit hid an overdrawn disk. That is fixed, and has a story.
 A separate run of 1,600 worlds found seed 882299, in which [a repaired phone's write is held back for good](bugs/write-after-a-repair-waits-for-what-is-gone.md). That is open.
+
+## Sweeps after the work on speed
+
+At `c09a62e8`, 670 new hostile worlds broke no clause: 200 plain ones from seed 91001000, and from each further thousand 150 with `--harsh`, 150 with `--tiny-disks --erasures --mixed-versions`, 60 with `--districts --harsh`, 60 with `--districts --mixed-versions --fetches`, and 50 with `--districts --tiny-disks --headquarters`.

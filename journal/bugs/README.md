@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-1092 are fixed and 68 are open. A fix has been tried for 39 of the open ones, which are marked "tried" or "partly fixed".
+1093 are fixed and 71 are open. A fix has been tried for 39 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -18,9 +18,11 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
 - [A note that came on a drive reached only the shelter that took the drive](drive-brings-a-note-to-one-shelter-only.md) (partly fixed)
 - [A time that had lost its seconds made a new row](dropped-seconds-make-a-new-row.md) (partly fixed)
+- [A partner keeps a marked person under the id of a report that had not arrived](early-link-is-never-withdrawn.md)
 - [A shelter shows an edit alone, while the record's create is held back for a lost update](edit-is-shown-without-its-held-back-create.md)
 - [A false claim can make a phone's copy of a busy record differ](false-claim-without-advice.md) (tried)
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
+- [The PFIF feed misses a link from a guest whose roster has not arrived](feed-misses-a-link-from-an-absent-guest.md)
 - [The fleet's password and root key cannot be changed](fleet-password-cannot-be-changed.md)
 - [A record from another district is proved by its writers only in part](foreign-record-is-proved-only-in-part.md)
 - [With a forger in the camp, a write can be late to reach three disks](forger-delays-a-write.md)
@@ -59,6 +61,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
 - [A phone's search times out behind its camp's summaries](search-times-out-behind-summaries.md)
 - [An erasure mistakes whose marks a guest with a slash in their id has](slash-in-a-guests-id.md)
+- [A small keeper with a large roster stays stale beside its laptop](small-keeper-with-a-large-roster-stays-stale.md)
 - [A password that no account has passes for that of the account with its name](stale-password-passes-for-an-accounts.md)
 - [An empty standby that only small phones dial never fills](standby-dialled-only-by-phones-stays-empty.md)
 - [A phone showed a sighting, and called its subject unavailable](subject-is-unavailable-at-the-end-of-a-valley.md)
@@ -484,6 +487,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Joining a fleet of 30,000 took seconds of a phone's time](joining-a-large-fleet-is-slow.md)
 - [A search with no report missed later news of its confirmed match](keep-looking-misses-later-news.md)
 - [Settling a count absorbed a hand-out](keep-this-one-swallows-a-hand-out.md)
+- [A keeper's core is counted as one of a write's three copies](keepers-core-counts-as-a-copy.md)
 - [A place that staff kept took the rejected account's camp](kept-place-takes-the-rejected-camp.md)
 - [A status that staff kept took the rejected account's date](kept-status-takes-the-rejected-date.md)
 - [A kill made a shelter forget that an edit was an erased person's](kill-forgets-an-erased-persons-edit.md)

@@ -15,3 +15,6 @@ Nothing is lost, but the device's clients wait, and a real phone or drone is slo
 The second may be a batch of texts whose summaries are in many segments. Simulated devices keep fewer outlines than real ones, so the meter may overstate it.
 
 **Test.** There is none yet, since no small story has shown either. `floodline-lab check` shows them on a result of those scenarios.
+
+The clause also breaks in [`valley-100` and both basins](../full-size-runs-of-the-bug-round.md#after), 51 to 274 times a run.
+The worst there are far longer. A phone's `MakeRoom` counts up to 17 seconds and 5.5 GB of rows read, its `Tidy` 8.5 seconds, and its `PublishAsks` 8.3. We do not know whether the first two came with the compression of stored writes, or were always so.

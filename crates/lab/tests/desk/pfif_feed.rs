@@ -291,3 +291,21 @@ fn the_note_that_an_imported_person_is_missing_is_withdrawn_when_their_news_come
     desk.says(&["erasures", "undo", erasure["id"].as_str().unwrap(), "--yes"]);
     assert!(!is_missing_there() && partner.kiosk("Bo Chen").contains("Mill"));
 }
+
+#[test]
+#[should_panic(expected = "is not withdrawn")]
+fn known_bug_a_mark_withdraws_a_report_that_was_linked_before_it_arrived() {
+    let (north, south) = Laptop::two_camps();
+    let kofi = north.create(Kind::Person, json!({ "name": "Kofi Lindqvist", "status": "missing" }));
+    north.create_about(kofi, json!({ "name": "Kofi Lindqvist", "status": "alive", "place": "Clinic" }));
+    let absent = south.create(Kind::Person, json!({ "name": "K. Lindqvist", "status": "missing" }));
+    north.edit(absent, json!({ "set": { format!("same/{kofi}"): true } }));
+    let before = ask(&north, "").elements;
+    north.edit(kofi, json!({ "set": { "withheld": true } }));
+    let after = ask(&north, "").elements;
+    assert!(!after.is_empty());
+    before
+        .keys()
+        .filter(|id| id.starts_with("pers"))
+        .for_each(|id| assert!(after.contains_key(id), "{id} is not withdrawn"));
+}
